@@ -143,6 +143,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [cpu](cpu.md): wake-ups and waits for memory, from 20 cores and falling behind to winning back what new features cost
 - [peak](peak.md): the peak beside the last release
 - [switches](switches.md): what TLS, the costly assertions and `TRANSFER NOWAIT` cost or gain
+- [quiet-figures](quiet-figures.md): every run behind the page of speed, those that failed included
 - [speed-history](speed-history.md): what rebuilding the store and the request path gained, and the aims that it missed
 - [load-generator](load-generator.md): offering peak load on time, and checking every answer
 - [comparison](comparison.md): setting up etcd and Redis fairly

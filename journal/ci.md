@@ -114,3 +114,19 @@ Two jobs failed, and both were faults of the product: [a seed](bugs/clocks_hour_
 After the fixes, all 96,000 seeds and the 47 jobs nearest to the changes passed. The whole was not run again.
 
 The runner removes a failed drill's logs along with its temporary folder, though its error names them. They had to be made again.
+
+## With cells and tenants
+
+The next whole run, of `f119db84`, failed in one job, for [a real stall in the store](bugs/store_frozen_changes_merged_by_each_read.md).
+
+| Change | What it gained |
+|---|---|
+| The store's tests in four jobs, and the backups' in two | The tests ended at 15:23 in place of 19:12, though there were more. One job of twelve minutes had kept all drills waiting |
+| Seeds get at most a third of the cores while the last tests end | They had taken every core, and the first drill had waited 104 s for its twelve |
+
+| Commit | Time | Result |
+|---|--:|---|
+| `8ed87192`, with the first change | 30 min 18 s | 428 of 429. A manager waited two seconds before a refusal, which is just how long its caller waits |
+| `28fea718`, with both | 28 min 27 s | All 429 |
+
+Tests use 175 of the 390 core-minutes that they hold. Seeds at the lowest priority on those cores, with a fourth lane, might give 26 minutes (reasoned). That was not tried, since a neighbour's noise would cost more than it saves.

@@ -376,7 +376,7 @@ With a machine and a disk for each node, [`677bd37` had no such stalls](#thirty-
 
 In `restart-one` ‡ (`PLAYERS=50000 FOR=16s`), the new build failed no request, where the old left 54, 37 and 49 in doubt. Its p99s were 4.8, **5.6** and 4.95 ms for reads and 16, 20 and 18 for writes, against 16, 7.2 and 8.0, and 25, 19 and 18.
 Its worst second had a read p99 of 13, 31 and 10 ms. After `restart-all` ‡ (`FOR=20s`), new was back within the limits in 4.9, 3.9 and 3.9 s, and old in over 14, 4.9 and 3.9.
-[scaling.md](../docs/scaling.md#faults-at-that-load) has restarts and a power cut at the real size.
+[scaling.md](forty-million.md#faults-at-that-load) has restarts and a power cut at the real size.
 
 With 16 cores and no traffic, a node [loads its keys](cold-start.md#the-cost-of-loading) at 1.5 and 1.4 s a GB (`a5468ac`).
 

@@ -1,0 +1,10 @@
+# Growing at half of the highest rate can fail requests
+
+**Open.** `bench/measure grow` shows it, on 32 cores.
+
+- **Who can meet it.** A cluster that adds nodes and splits its chains while it is already outside the latency limits.
+- **How it shows.** One run had 807,000 operations a second and 100,000 players. Its p99s were 10.5 ms for reads and 25.6 for writes before it grew, and 167 and 1,894 over the whole run.
+  After seven minutes only 28 of 32 splits were done, and we stopped it. It counted 1,791 `INDOUBT` and 7 `UNAVAILABLE`, and the generator gave up about 68,000 requests. Some of those, and its 6,184 failed connections, may be from the stop.
+  A run at 597,000 a second, with 15,000 players, failed no request.
+- **Cause.** Not shown. Ten nodes shared one disk, on which a bare sync took up to 1.1 s. Moves also slow down while clients wait, which makes the bad spell longer.
+- **What to do.** Grow before the cluster is that busy, or in a quiet hour.
