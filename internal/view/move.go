@@ -64,6 +64,9 @@ func (t *Tenure) StageOf(move Move) Stage {
 	return t.Stage
 }
 
+// Epoch returns that of the last of the managers' decisions that the chain has acted on.
+func (t *Tenure) Epoch() Epoch { return max(t.Settled, t.Move.Epoch) }
+
 // HandedOver reports whether its latest move is past its release.
 func (t *Tenure) HandedOver() bool { return t.Stage == Released || t.Stage == Acquired }
 
