@@ -106,6 +106,8 @@ type Holding struct {
 	Cancel bool `json:"cancel,omitempty"`
 	// Owed is set in both chains of a move that ended between its release and Acquire, until the target shows that it has the slots' rows.
 	Owed Release `json:"owed,omitzero"`
+	// Splits tell which of its slots it has been without, and when.
+	Splits *Splits `json:"splits,omitempty"`
 	// Awaits is set while a new chain waits for its first slots. It names the chain that has them.
 	Awaits *Share `json:"awaits,omitempty"`
 	// Retired says that the chain has no slots, and will get none. Slots are then its last. Its members stay for a while, to serve its feed.
