@@ -15,6 +15,7 @@ import (
 	"github.com/redis/rueidis"
 
 	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/scratch"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -105,7 +106,7 @@ func (f *follower) keepFollowing(ctx context.Context) error {
 		}
 		wasListening := f.board.status().State != Unheard
 		f.board.update(func(s *Status) { s.State, s.Trouble = Unheard, err })
-		if _, final := errors.AsType[Refusal](err); final || !f.hasBegun {
+		if isFinal(err) || !f.hasBegun {
 			return err
 		} else if f.isStopping() {
 			return nil
@@ -114,6 +115,11 @@ func (f *follower) keepFollowing(ctx context.Context) error {
 		}
 		wait.Sleep(ctx, retryPause)
 	}
+}
+
+// isFinal reports whether waiting cannot help.
+func isFinal(err error) bool {
+	return errors.As(err, new(Refusal)) || errors.Is(err, scratch.ErrFailed)
 }
 
 func (f *follower) isStopping() bool {
@@ -217,7 +223,7 @@ func (s *stint) round(ctx context.Context) (over bool, _ error) {
 	if s.mirror.sawWrite.Swap(false) {
 		s.lastWrite = heard
 	}
-	if errors.As(err, new(Refusal)) || errors.As(err, new(sourceError)) {
+	if isFinal(err) || errors.As(err, new(sourceError)) {
 		return false, err
 	} else if err != nil {
 		s.hangUp()

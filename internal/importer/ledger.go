@@ -121,8 +121,7 @@ func (l *ledger) replace(name string, present *record, next record, durability *
 	if next == *present || !next.exists && !present.exists {
 		return nil
 	}
-	batch := l.table.NewBatch() // Its methods fail only if it has an index.
-	defer batch.Close()
+	batch := l.table.NewBatch()
 	if next.exists {
 		_ = batch.Set(row(rowRecord, name), next.encode(), nil)
 	} else {
@@ -142,7 +141,7 @@ func (l *ledger) replace(name string, present *record, next record, durability *
 		_ = batch.Set(row(rowLeftOut, name), appendListLine(nil, next.from, next.leftOut), nil)
 		more++
 	}
-	if err := batch.Commit(durability); err != nil {
+	if err := l.table.Commit(batch, durability); err != nil {
 		return err
 	}
 	if next.leftOut != present.leftOut {
@@ -184,7 +183,7 @@ func (l *ledger) setCursors(cursors []client.Cursor) error {
 	return l.table.Set(row(rowCursors, ""), value, pebble.NoSync)
 }
 
-func (l *ledger) sync() error { return l.table.LogData(nil, pebble.Sync) }
+func (l *ledger) sync() error { return l.table.Sync() }
 
 // writeList brings the list of the keys that are left out up to date.
 func (l *ledger) writeList(list *os.File) error {

@@ -27,8 +27,7 @@ func rowAfter(key []byte) []byte { return append(bytes.ReplaceAll(key, zero, esc
 
 // Apply carries out a batch that has no Forget.
 func (s *State) Apply(effects kv.Batch) {
-	batch := s.Table.NewBatch() // Its methods fail only if it has an index.
-	defer batch.Close()
+	batch := s.Table.NewBatch()
 	for op := range effects.Ops() {
 		switch row := rowOf(op.Key, op.Field); op.Kind {
 		case kv.Put:
@@ -39,7 +38,7 @@ func (s *State) Apply(effects kv.Batch) {
 			_ = batch.DeleteRange(rowOf(op.Key, nil), rowAfter(op.Key), nil)
 		}
 	}
-	s.note(batch.Commit(pebble.NoSync))
+	s.note(s.Table.Commit(batch, pebble.NoSync))
 }
 
 func (s *State) note(err error) { s.Err = cmp.Or(s.Err, err) }
