@@ -16,9 +16,10 @@ import (
 // Each method adds a step and returns the Txn. Once built, a Txn may be
 // committed from many goroutines.
 type Txn struct {
-	id    string
-	key   string   // the first that a step names, which routes the Txn
-	words []string // the steps as TXN takes them
+	id     string
+	key    string   // the first that a step names, which routes the Txn
+	hasKey bool     // The empty string is a key too.
+	words  []string // the steps as TXN takes them
 }
 
 // NewTxn starts a Txn with a fresh request ID. The cluster remembers that ID
@@ -36,7 +37,7 @@ func (t *Txn) ID() string { return t.id }
 
 // Require refuses the whole Txn unless the condition holds after the steps before it.
 func (t *Txn) Require(c Condition) *Txn {
-	return t.step(c.of.key, append([]string{"REQUIRE", c.op, c.value, c.of.command, c.of.key}, c.of.args...))
+	return t.keyedStep(c.of.key, append([]string{"REQUIRE", c.op, c.value, c.of.command, c.of.key}, c.of.args...))
 }
 
 // Set gives a key a value.
@@ -70,12 +71,19 @@ func (t *Txn) SRem(key string, members ...string) *Txn { return t.Do("SREM", key
 
 // Do adds any command on keys, such as Do("SET", key, value, "NX") or Do("GET", key).
 func (t *Txn) Do(command, key string, args ...string) *Txn {
-	return t.step(key, append([]string{command, key}, args...))
+	return t.keyedStep(key, append([]string{command, key}, args...))
 }
 
+func (t *Txn) keyedStep(key string, words []string) *Txn {
+	t.step(key, words)
+	t.hasKey = true
+	return t
+}
+
+// step takes an empty key for none.
 func (t *Txn) step(key string, words []string) *Txn {
-	if t.key == "" {
-		t.key = key
+	if !t.hasKey {
+		t.key, t.hasKey = key, key != ""
 	}
 	t.words = append(append(t.words, strconv.Itoa(len(words))), words...)
 	return t
