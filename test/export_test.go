@@ -19,6 +19,13 @@ func TestOldBackupsAreExportedAndTheLinesImported(t *testing.T) {
 		must(t, err)
 		return string(out)
 	}
+	sorted := func(text string) (lines []string) {
+		for line := range strings.Lines(text) {
+			lines = append(lines, strings.TrimSpace(line)) // The first and the last end with marks.
+		}
+		slices.Sort(lines)
+		return lines
+	}
 	for _, old := range []struct{ dir, tag, line string }{
 		{"testdata/backup-b028ebb", "{p:0}", `["SET","{p:0}:wallet","200"]`},
 		{"testdata/backup-format-2", "{p}", `["PEXPIREAT","{p}:bonus","1799160579409"]`},
@@ -28,9 +35,9 @@ func TestOldBackupsAreExportedAndTheLinesImported(t *testing.T) {
 		load.Stdin = strings.NewReader(lines)
 		expectImport(t, load, 0, "Request IDs do not come along")
 		hasRunOutSince := func(line string) bool { return strings.Contains(line, "{p}:bonus") }
-		want := slices.DeleteFunc(slices.Sorted(strings.Lines(lines)), hasRunOutSince)
+		want := slices.DeleteFunc(sorted(lines), hasRunOutSince)
 		again := output("tag", "export", "--addr", c.NodeAddrs()[0], old.tag)
-		if !strings.Contains(lines, old.line) || !slices.Equal(slices.Sorted(strings.Lines(again)), want) {
+		if !strings.Contains(lines, old.line) || !slices.Equal(sorted(again), want) {
 			t.Errorf("the backup has\n%.2000s\nand the cluster\n%.2000s", lines, again)
 		}
 	}

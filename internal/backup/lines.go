@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -40,7 +39,7 @@ type exporter struct {
 	pattern []byte
 	bytes   int64 // of the files that it goes through
 	dir     string
-	lines   *json.Encoder
+	lines   jsonline.Writer
 
 	heldGroups map[kv.Group]bool
 	held       *scratch.State
@@ -56,7 +55,7 @@ func Export(ctx context.Context, options Options, location, pattern string, out 
 	defer s.close()
 	buffered := bufio.NewWriterSize(out, 1<<16)
 	e := &exporter{Exported: Exported{Manifest: s.Manifest, AsOf: s.asOf()}, source: s, pattern: []byte(pattern),
-		lines: json.NewEncoder(buffered), heldGroups: map[kv.Group]bool{}}
+		lines: jsonline.Writer{Out: buffered}, heldGroups: map[kv.Group]bool{}}
 	unsettled, err := e.survey(ctx, options)
 	if err != nil {
 		return nil, err
@@ -87,7 +86,7 @@ func Export(ctx context.Context, options Options, location, pattern string, out 
 	if err != nil {
 		return nil, fmt.Errorf("%w; the output is incomplete", err)
 	}
-	return &e.Exported, buffered.Flush()
+	return &e.Exported, cmp.Or(e.lines.Finish(), buffered.Flush())
 }
 
 // survey returns the transfers that are under way, and notes what the backup lacks.
@@ -195,7 +194,7 @@ func (e *exporter) print(ctx context.Context, state *scratch.State) (err error) 
 				line = append(line, jsonline.Word(word))
 			}
 			if err = cmp.Or(err, state.Err, ctx.Err()); err == nil {
-				err = e.lines.Encode(line)
+				err = e.lines.Write(line)
 			}
 		})
 		return err == nil

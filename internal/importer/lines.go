@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -17,7 +18,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/jsonline"
-	"github.com/tallow-arcade/picket/internal/textfile"
 )
 
 // Load is Run for the JSON lines of an export, in place of o.Source. It writes nothing unless it can make sense of them all.
@@ -63,16 +63,27 @@ func Load(ctx context.Context, o Options, lines io.Reader) (*Result, error) {
 }
 
 func spoolLines(ctx context.Context, lines io.Reader, sorted *spool) error {
-	decoder := json.NewDecoder(textfile.Decoded(lines))
+	text, err := textOf(lines)
+	if err != nil {
+		return err
+	}
+	var marks jsonline.Marks
+	decoder := json.NewDecoder(io.TeeReader(text, &marks))
 	for number := uint64(1); ctx.Err() == nil; number++ {
 		var line []jsonline.Word
 		err := decoder.Decode(&line)
 		if errors.As(err, new(*json.UnmarshalTypeError)) || err == jsonline.ErrNoWord || err == nil && len(line) < 3 {
 			err = errors.New(`it is not an array of a command, a key and more, such as ["SET","wallet","100"], with strings, numbers or {"base64":"..."}`)
 		}
-		if err == io.EOF {
+		if err == io.EOF && marks.IsCutShort() {
+			return refuse("the export was cut short: it has its first line, but not its last; nothing was imported. " +
+				"If you left lines out on purpose, pipe the rest through `jq -c .`")
+		} else if err == io.EOF {
 			return nil
 		} else if err != nil {
+			if rest, _ := io.ReadAll(decoder.Buffered()); bytes.HasPrefix(bytes.TrimSpace(rest), []byte("\ufeff")[:1]) { // The rest may be unread.
+				err = errors.New("it begins with a byte order mark, as when two files have been joined; import each by itself")
+			}
 			return badLine(number, err)
 		}
 		words := []string{strings.ToUpper(string(line[0]))}

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tallow-arcade/picket/internal/jsonline"
 )
 
 const exported = `["PEXPIREAT","é","4000000000000"]
@@ -48,4 +51,35 @@ func TestLinesAreReadHoweverTheyWereSaved(t *testing.T) {
 	_, err := Load(t.Context(), s.Options, strings.NewReader(""))
 	must(t, err)
 	s.expectInPicket(nil)
+}
+
+func TestAFileThatIsCutShortOrDamagedIsRefusedWithTheCause(t *testing.T) {
+	s := newSides(t)
+	var export strings.Builder
+	w := jsonline.Writer{Out: &export}
+	for _, key := range []jsonline.Word{"a", "b", "c"} {
+		must(t, w.Write([]jsonline.Word{"SET", key, "]\t\t "}))
+	}
+	must(t, w.Finish())
+	lines := strings.SplitAfter(export.String(), "\n")
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(`["SET","a","?"]`)
+	for text, cause := range map[string]string{
+		lines[0]:                   "cut short",
+		lines[0] + lines[1]:        "cut short",
+		lines[0] + export.String(): "cut short",
+		strings.Replace(wide, "?\x00", "\x3d\xd8", 1): "surrogate",
+		strings.Replace(wide, "?\x00", "\x00\xdc", 1): "surrogate",
+		wide[2:]:           "UTF-16",
+		"\x1f\x8b\x08\x00": "gzip",
+		"REDIS0010":        "RDB",
+		strings.Repeat("\ufeff"+export.String(), 2): "joined",
+	} {
+		if _, err := Load(t.Context(), s.Options, iotest.OneByteReader(strings.NewReader(text))); !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
+	s.expectInPicket(nil)
+	if result, err := Load(t.Context(), s.Options, strings.NewReader(lines[2]+lines[0]+lines[1])); err != nil || result.Copied != 3 {
+		t.Errorf("a whole export gives %+v and %v", result, err)
+	}
 }
