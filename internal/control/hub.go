@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -69,7 +70,7 @@ type Heard struct {
 
 // NewHub returns a hub that has no map and does not lead.
 func NewHub(options HubOptions) *Hub {
-	return &Hub{options: options, intro: intro{Process: rand.Uint64(), Blank: true, Patches: true, Peers: options.Peers, Region: options.Region},
+	return &Hub{options: options, intro: intro{Process: rand.Uint64(), Blank: true, Patches: true, Knows: format.Known.Newest, Peers: options.Peers, Region: options.Region},
 		updates: map[updateKind][]byte{}, subscribers: map[string]*subscriber{}, heard: map[string]Heard{}}
 }
 

@@ -68,6 +68,10 @@ func (l *link) meet(intro intro) error {
 	if l.copied(intro) {
 		return fmt.Errorf("it is one of the managers %v, which are not this node's", intro.Peers)
 	}
+	// A manager with no map cannot tell that it is too old, and would leave out of a rebuild what it does not know (U3).
+	if kept := s.mapSummary; intro.Blank && kept != nil && intro.newestFormat() < kept.Settings.RequiredFormat {
+		return fmt.Errorf("the cluster is at format %d, and that manager's release is too old for it; install one that knows format %[1]d", kept.Settings.RequiredFormat)
+	}
 	l.intro, l.met = intro, true
 	// A node that knows better than the managers takes no map from them, and so halts its own (M4).
 	if intro.Alarm && s.latest != nil && !s.halted {

@@ -22,7 +22,13 @@ func (s *Session) loadSaved() (err error) {
 }
 
 // saveMapSummary brings the stored summary up to date, before the node acts on the map. It has done so for the map before, unless that is nil.
+// A run's first map may come from a manager that is behind, and the summary never goes back to that (M5).
 func (s *Session) saveMapSummary(m, before *view.Map) error {
+	if kept := s.mapSummary; kept != nil && kept.Settings.Cluster == m.Settings.Cluster && m.Version < kept.Version {
+		return nil
+	} else if kept != nil && before != nil && before.Version < kept.Version {
+		before = nil
+	}
 	if kept := s.mapSummary; kept != nil && m.Version < kept.Version+view.MapSummaryLag && m.SameOutlines(before) && len(kept.Nodes) == len(m.Nodes) &&
 		!slices.ContainsFunc(kept.Nodes, func(name string) bool { return m.Nodes[name].Name == "" }) {
 		return nil

@@ -311,20 +311,8 @@ func (s *Session) receive(from *link, message fromManager) error {
 		return errStranger
 	}
 	if u := message.Update; u != nil {
-		if err := s.checkCluster(u.Map.Settings.Cluster); err != nil {
+		if err := s.take(u, from.intro.Doubted); err != nil {
 			return err
-		}
-		if (s.latest == nil || u.Map.Version > s.latest.Version) && s.follow(u.Map.History()) {
-			next, err := u.apply(s.latest)
-			if err != nil {
-				return err
-			}
-			if s.latest == nil {
-				s.doubted = from.intro.Doubted
-			}
-			next.Index(s.latest)
-			s.latest = next
-			s.mapped.Wake()
 		}
 		sent := u.Map.History()
 		from.vouches = s.history != nil && !u.Map.Alarm && !s.history.Forked(sent) && !s.history.Ahead(sent)
@@ -343,6 +331,27 @@ func (s *Session) receive(from *link, message fromManager) error {
 		s.halted = false
 		s.mapped.Wake()
 	}
+	return nil
+}
+
+// take moves to an update's map, if that is newer and may be followed. The doubts count only with a first map. The caller holds the lock.
+func (s *Session) take(u *update, doubted []string) error {
+	if err := s.checkCluster(u.Map.Settings.Cluster); err != nil {
+		return err
+	}
+	if s.latest != nil && u.Map.Version <= s.latest.Version || !s.follow(u.Map.History()) {
+		return nil
+	}
+	next, err := u.apply(s.latest)
+	if err != nil {
+		return err
+	}
+	if s.latest == nil {
+		s.doubted = doubted
+	}
+	next.Index(s.latest)
+	s.latest = next
+	s.mapped.Wake()
 	return nil
 }
 

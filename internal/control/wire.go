@@ -120,6 +120,15 @@ type intro struct {
 	Doubted []string `json:"doubted,omitempty"`
 	// Patches says that it takes partial reports. The release before format 9 does not.
 	Patches bool `json:"patches,omitempty"`
+	// Knows is the newest format that its release knows. Releases up to the first of format 9 leave it out.
+	Knows format.Level `json:"knows,omitempty"`
 
 	foreign bool // most of the node's --managers are not among Peers, however they are spelled
+}
+
+func (i *intro) newestFormat() format.Level {
+	if i.Patches {
+		return max(i.Knows, format.Nine)
+	}
+	return format.Nine - 1
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -43,6 +45,9 @@ func (n *node) gossip(ctx context.Context) {
 			unasked = unasked[1:]
 			n.background(func() {
 				got := n.fetchViews(ctx, c, from)
+				if c.routesToGone() {
+					n.fetchMap(ctx, c, from)
+				}
 				if nodes := len(c.latest.Load().Nodes); nodes > fewNodes {
 					resting.Store(int64(got/viewsPerTurn + nodes/nodesPerTurn))
 				}
@@ -66,6 +71,28 @@ func (n *node) fetchViews(ctx context.Context, c *cluster, from string) int {
 	}
 	n.flush()
 	return len(newer)
+}
+
+// routesToGone reports whether the map gives slots to a chain that has since lost its last member. While it had
+// members, they said where its slots had gone. Now only a newer map does, and the heir may be a chain that this one lacks.
+func (c *cluster) routesToGone() bool {
+	m := c.latest.Load()
+	return slices.ContainsFunc(m.Layout(), func(s view.Share) bool {
+		return c.chains.number(s.Chain) > m.Chains[s.Chain].Number() && len(c.chains.view(s.Chain).Members) == 0
+	})
+}
+
+// fetchMap leaves a failure to the next turn, which asks another node.
+func (n *node) fetchMap(ctx context.Context, c *cluster, from string) {
+	conn, err := c.mesh.Dial(ctx, from, transport.Map)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if err := n.session.FetchMap(conn); err != nil {
+		n.Logger.Debug("got no map from another node", "peer", from, "error", err)
+	}
 }
 
 // serveViews is the other side of fetchViews.

@@ -32,9 +32,17 @@ type holders struct {
 	cluster *cluster
 }
 
+// assignment is empty for a chain that the map lacks. That map is from a manager that is behind, and the mend waits for a newer one.
+func (h holders) assignment(id view.ChainID) *view.Assignment {
+	if m := h.Map(); int(id) < len(m.Chains) {
+		return m.Chain(id)
+	}
+	return &view.Assignment{View: view.View{Chain: id}}
+}
+
 func (h holders) Holders(id view.ChainID) []string {
 	nodes := h.View(id).Nodes()
-	for _, l := range h.Map().Chain(id).Learners {
+	for _, l := range h.assignment(id).Learners {
 		nodes = append(nodes, l.Node)
 	}
 	if r := h.cluster.replica(id); r != nil {
@@ -65,7 +73,7 @@ func (h holders) heeds(node string, id view.ChainID, at view.Position) bool {
 	return !past.Ambiguous(at) || h.View(id).Names(node)
 }
 
-func (h holders) Past(id view.ChainID) lineage.Past { return lineage.PastOf(h.Map().Chain(id)) }
+func (h holders) Past(id view.ChainID) lineage.Past { return lineage.PastOf(h.assignment(id)) }
 
 func (h holders) Ask(ctx context.Context, node string, need store.Need) (supply store.Supply, err error) {
 	conn, err := h.cluster.mesh.Dial(ctx, node, transport.Supply)
@@ -92,7 +100,9 @@ func (h holders) LogMended(id view.ChainID) {
 	defer h.cluster.assigning.Unlock()
 	m := h.cluster.latest.Load()
 	h.startReplica(h.cluster, id, m.Settings)
-	h.assign(h.cluster, id, m)
+	if int(id) < len(m.Chains) {
+		h.assign(h.cluster, id, m)
+	}
 	h.flush()
 }
 

@@ -86,6 +86,8 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 		return n.serveMove(c, conn)
 	case transport.Views:
 		return c.serveViews(conn)
+	case transport.Map:
+		return n.session.ServeMap(conn)
 	case transport.Top:
 		conn.SetDeadline(time.Now().Add(topTimeout))
 		return json.NewEncoder(conn).Encode(n.server.Busiest())
