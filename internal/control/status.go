@@ -48,8 +48,8 @@ type Status struct {
 	Abridged bool `json:"abridged,omitempty"`
 	// Slotless are the chains that await their first slots, and the retired ones that still serve their feeds.
 	Slotless []ChainStatus `json:"slotless_chains,omitempty"`
-	// Gone has the chains that once had slots and have since gone, and when each went by the managers' clock, if they remember.
-	Gone map[view.ChainID]time.Time `json:"gone_chains,omitempty"`
+	// Gone has the last slots and epoch of each chain that once had slots, and has since gone.
+	Gone map[view.ChainID]view.Holding `json:"gone_chains,omitempty"`
 	// Moves are the splits and merges under way. More follow until there are as many chains as the settings say.
 	Moves []MoveStatus `json:"moves,omitempty"`
 	// MovesSecondsLeft is an estimate for all of them, or 0 if there is none yet.

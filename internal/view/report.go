@@ -101,6 +101,7 @@ type Report struct {
 	Moved     int64         `json:"moved,omitempty"`
 	MovingFor time.Duration `json:"moving_for,omitempty"`
 	// Spent says that the chain is retired, and that its last change has left this replica's feed.
+	// An empty replica says it once any feed that its node may have had would have run out (C9).
 	Spent bool `json:"spent,omitempty"`
 
 	// Log is where the log ends. Only a replica that is not a member sets it, and
