@@ -19,6 +19,8 @@ type doubt struct {
 	lastApplied []kv.Entry
 	// sameUpTo is how far a member has shown the same history.
 	sameUpTo view.Position
+	// allAsideAt is where the log ended when the whole copy was last set aside.
+	allAsideAt view.Position
 }
 
 func (r *Replica) inDoubt() bool {
@@ -68,9 +70,13 @@ func (r *Replica) compare(m *Message) {
 	case r.log.holds(r.sameUpTo):
 		r.clearDoubt(r.sameUpTo.Seq)
 	default:
-		r.level, r.replacing = false, true
-		r.host.SetStateAside()
+		r.setAllAside()
 	}
+}
+
+func (r *Replica) setAllAside() {
+	r.level, r.replacing = false, true
+	r.host.SetStateAside()
 }
 
 // sameEntry looks beyond the position, which two lines of managers may both have used.
@@ -79,7 +85,10 @@ func sameEntry(a, b kv.Entry) bool {
 }
 
 // StateSetAside says that Host.SetStateAside has succeeded.
-func (r *Replica) StateSetAside() { r.clearDoubt(0) }
+func (r *Replica) StateSetAside() {
+	r.clearDoubt(0)
+	r.allAsideAt = r.log.last()
+}
 
 func (r *Replica) clearDoubt(same view.Seq) {
 	r.setAsideThose(r.log.entries, func(p view.Position) bool { return p.Seq > same })

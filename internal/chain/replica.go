@@ -250,6 +250,7 @@ func (r *Replica) beat() {
 	r.repeatMajorityQuestion()
 	r.repeatFetch()
 	r.askWhoHolds()
+	r.keepStrandedKeys()
 	r.reviewWarmMate()
 	if r.sealUnknown {
 		r.reviewSeal()

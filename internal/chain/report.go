@@ -43,7 +43,7 @@ func (r *Replica) summarize() summary {
 
 // mayOfferLog waits for the gaps too, since C3 may make a member of this replica, and its log would then be cut (C7).
 func (r *Replica) mayOfferLog() bool {
-	return !r.replacing && r.log.synced == r.log.last().Seq && r.knowsGaps()
+	return !r.replacing && r.log.synced == r.log.last().Seq && r.knowsGaps() && !r.hasStrandedKeys()
 }
 
 func (r *Replica) reportChanges() {

@@ -145,7 +145,20 @@ func (m *Mending) Next() Verdict {
 	if m.isOnlyDoubted() {
 		return m.cut(Verdict{Action: SetAllAside}, m.own.Checkpoint)
 	}
+	if m.past.Ended(m.own.Tip) && !m.diverged() {
+		return m.afterEnd(floor)
+	}
 	return Verdict{Action: Wait, Want: m.highestLacked}
+}
+
+// afterEnd judges a copy of a chain that has gone, which has no members to ask (C9).
+// The chain handed over all that it had, so only what may lie in a gap has to be kept.
+func (m *Mending) afterEnd(floor view.Position) Verdict {
+	mayReachGap := m.own.EndLost() && slices.ContainsFunc(m.past.gaps, func(g view.Gap) bool { return m.own.Tip.View < g.Until })
+	if mayReachGap || m.own.Tip.View < m.past.DoubtsBefore() {
+		return m.cut(Verdict{Action: SetAllAside}, m.own.Checkpoint)
+	}
+	return m.cut(Verdict{Action: Drop}, floor)
 }
 
 func tipOf(checkpoint view.Position, entries []kv.Entry) view.Position {

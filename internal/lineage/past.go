@@ -20,6 +20,8 @@ type Past struct {
 	former []string
 	whole  bool
 	gaps   []view.Gap
+	// holding has only the chain's slots, and whether it is retired or gone.
+	holding view.Holding
 	// A position from before forked may name two entries (M5). One from before forgot may be in a gap that is no longer listed.
 	forked, forgot view.Number
 }
@@ -28,6 +30,10 @@ type Past struct {
 func PastOf(a *view.Assignment) Past {
 	p := Past{view: a.View.Number, members: slices.Clone(a.View.Members), stays: slices.Clone(a.Stays), whole: a.Whole,
 		gaps: slices.Clone(a.Gaps), forked: a.Forked, forgot: view.ForgottenBefore(a.Gaps)}
+	p.holding = view.Holding{Retired: a.Retired, Gone: a.Gone}
+	if a.Slots != nil {
+		p.holding.Slots = new(*a.Slots)
+	}
 	if a.Recovering {
 		for _, l := range a.Learners {
 			p.former = append(p.former, l.Node)
@@ -88,6 +94,21 @@ func (p *Past) MustSetAside(at view.Position, isMember bool) bool {
 // A log that reaches into that view belongs to a node that has been, or is about to be, in a later one.
 func (p *Past) Surplus(newest *view.View, node string, tip view.Position) bool {
 	return p.whole && p.view == newest.Number && !newest.Names(node) && tip.Seq > 0 && tip.View < newest.Number
+}
+
+// Ended reports whether the chain has gone, and a log ends before its last view (C9). Any other is of views that the managers have forgotten.
+func (p *Past) Ended(tip view.Position) bool { return p.holding.Gone && tip.View < p.view }
+
+// SlotsLeftSince reports whether a position falls into a gap from when the chain had slots that it has since given away (C9).
+func (p *Past) SlotsLeftSince(at view.Position, id view.ChainID, settings *view.Settings) bool {
+	kept, any := p.holding.Range(id, settings)
+	if !any {
+		kept = view.NoSlots
+	}
+	return slices.ContainsFunc(p.gaps, func(g view.Gap) bool {
+		then := g.SlotsOf(id, p.holding, settings)
+		return g.Holds(at) && then.Intersect(kept) != then
+	})
 }
 
 // member returns the node's place in the map's view, if it has one.

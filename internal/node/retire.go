@@ -8,11 +8,12 @@ import (
 // freeIfGone forgets the replica of a chain that has gone, once it has dropped its copy.
 func (n *node) freeIfGone(r *replica) {
 	c := n.cluster.Load()
-	if !isGone(c.latest.Load(), r.id) {
+	m := c.latest.Load()
+	if !isGone(m, r.id) {
 		return
 	}
 	r.step(func(logic *chain.Replica) {
-		if logic.Dissolve(now()) {
+		if logic.Dissolve(now(), m) {
 			c.chains.setReplica(r.id, nil)
 		}
 	})

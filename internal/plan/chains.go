@@ -165,21 +165,3 @@ func (c *draft) restoring() bool {
 }
 
 func (c *draft) lost() bool { return c.Recovering && c.diagnose().Lost }
-
-// dissolve gives a retired chain a last view, with no members, once nobody can need it:
-// its feed has run out, and the chain that has its slots is whole.
-func (c *draft) dissolve(layout view.Layout) {
-	if c.Gone || c.issued || len(c.Rivals) > 0 || c.Owed != (view.Release{}) {
-		return
-	}
-	if c.Slots != nil {
-		spent := c.healthy() && c.everyone() == c.those(func(m *member) bool { return m.says.Spent })
-		if !spent && !c.lost() || !c.chains[layout.ChainOf(c.Slots.First)].healthy() {
-			return
-		}
-	}
-	last := view.View{Chain: c.View.Chain, Number: c.View.Number + 1}
-	c.Chain = Chain{Revision: c.Revision, View: last, Bar: c.View.Number, Holding: c.Holding,
-		History: []Event{{View: last.Number, At: c.now, Members: []string{}, Reason: "retired"}}}
-	c.Gone, c.members, c.changed = true, nil, true
-}

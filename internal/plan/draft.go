@@ -22,6 +22,7 @@ type draft struct {
 	changed   bool
 	issued    bool     // View is new in this batch
 	suspects  []string // see noteSuspects
+	inherited []string // those of Rivals that hold a history of another chain
 }
 
 // member is a member of the newest view, with the evidence on it.

@@ -89,7 +89,7 @@ func surveyAwake(s *State, seen *Observations, now time.Time) *planner {
 func (f *focus) remember(p *planner, s *State, changes []Change) {
 	f.last = nil
 	if len(s.Cells) == 0 || slices.ContainsFunc(changes, func(c Change) bool { return c.Cells != nil }) ||
-		slices.ContainsFunc(p.chains, func(c *draft) bool { return c.Move != nil || c.Awaits != nil || c.Owed != view.Release{} }) {
+		slices.ContainsFunc(p.chains, (*draft).concernsOthers) {
 		return
 	}
 	if !p.narrow {
@@ -139,6 +139,11 @@ func (f *focus) rememberWhole(p *planner) {
 			f.cellOf[n.Name] = k.id
 		}
 	}
+}
+
+// concernsOthers reports whether the next steps of other chains, which may be in any cell, depend on this one.
+func (c *draft) concernsOthers() bool {
+	return c.Move != nil || c.Awaits != nil || c.Owed != view.Release{} || c.Epoch != 0 && len(c.Rivals) > 0
 }
 
 func (c *draft) maySleep() bool {

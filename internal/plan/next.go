@@ -36,10 +36,9 @@ func round(s *State, seen *Observations, now time.Time) []Change {
 	}
 	p := look(s, seen, now)
 	p.judge()
-	p.noteSuspects()
+	p.reviewRivals()
 	for _, c := range p.chains {
 		if !c.Gone {
-			c.reviewRivals()
 			c.mend()
 		}
 	}

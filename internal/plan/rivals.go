@@ -21,7 +21,7 @@ const (
 
 // noteGap follows C3's choice of a log for the view that has just been issued.
 func (c *draft) noteGap(chosen offer, incomplete bool) {
-	gaps, gap := slices.Clone(c.Gaps), view.Gap{After: chosen.log, Until: c.View.Number, Routine: !incomplete}
+	gaps, gap := slices.Clone(c.Gaps), view.Gap{After: chosen.log, Until: c.View.Number, Routine: !incomplete, Slots: c.slotsAtRisk()}
 	// The chosen log comes of the last restart before its own view, which went on from a log that comes of an earlier one, and so on.
 	// The other restarts are of histories that are now given up. A later choice may go back to one of those.
 	from := chosen.log
@@ -31,6 +31,9 @@ func (c *draft) noteGap(chosen offer, incomplete bool) {
 			from, g.GivenUp = g.After, false
 		} else if !g.GivenUp {
 			g.GivenUp, gap.Routine = true, gap.Routine && g.Routine
+			if c.Epoch != 0 { // The new gap holds all that the old one did.
+				gap.Slots = gap.Slots.Span(c.slotsOf(*g))
+			}
 		}
 	}
 	gap.Forgot = view.ForgottenBefore(gaps)
@@ -39,7 +42,7 @@ func (c *draft) noteGap(chosen offer, incomplete bool) {
 		gaps = slices.Delete(gaps, i, i+1)
 	}
 	if c.Gaps = append(gaps, gap); chosen.diverged {
-		c.Rivals = nil
+		c.Rivals = c.inherited
 	}
 }
 
@@ -90,13 +93,32 @@ func (p *planner) noteSuspects() {
 }
 
 // reviewRivals stores which nodes hold another history, so that the halt outlasts them and this leader.
-func (c *draft) reviewRivals() {
-	names := slices.Concat(c.Rivals, c.suspects)
-	slices.Sort(names)
-	rivals := without(slices.Compact(names), func(name string) bool { return !c.isRival(c.byName[name]) })
-	if !slices.Equal(rivals, c.Rivals) {
-		c.Rivals, c.changed = rivals, true
+func (p *planner) reviewRivals() {
+	p.noteSuspects()
+	own := map[*draft][]string{}
+	for _, c := range p.chains {
+		rivals := without(union(c.Rivals, c.suspects), func(name string) bool { return !c.isRival(c.byName[name]) })
+		c.noteContested(rivals)
+		if len(rivals) > 0 {
+			own[c] = rivals
+			c.haltHeirs(rivals)
+		}
 	}
+	for _, c := range p.chains {
+		if rivals := union(own[c], c.inherited); !slices.Equal(rivals, c.Rivals) {
+			c.Rivals, c.changed = rivals, true
+		}
+	}
+}
+
+func union(a, b []string) []string {
+	names := slices.Concat(a, b)
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// noteContested marks the gaps in which the rivals' logs end.
+func (c *draft) noteContested(rivals []string) {
 	for i, g := range c.Gaps {
 		endsIn := func(name string) bool { return g.Holds(c.logEnd(c.byName[name])) }
 		if contested := len(rivals) > 0 && (g.Contested || slices.ContainsFunc(rivals, endsIn)); contested != g.Contested {
@@ -141,6 +163,9 @@ func (c *draft) isRival(n *node) bool {
 }
 
 func (c *draft) diagnoseRivals() Diagnosis {
+	if former := c.contestedFormerOwner(); former != nil {
+		return c.diagnoseInherited(former)
+	}
 	return Diagnosis{Health: Halted,
 		Problem: "has two histories: it went on without entries that are on " + strings.Join(c.Rivals, ", "),
 		Remedy: "both are kept, so wipe nothing; to go on with the one that its members have, " + c.emptying(c.Rivals) +

@@ -77,9 +77,13 @@ type Chain struct {
 	Recovering bool `json:"recovering,omitempty"`
 	// Stranded says that it has done so since the view could neither open nor drop its followers that were too far behind.
 	Stranded bool `json:"stranded,omitempty"`
-	// Gaps are the times that C3 has started the chain again, and Rivals the nodes whose copies have entries from one (C5).
+	// Gaps are the times that C3 has started the chain again, and Rivals the nodes whose copies have entries from one (C5),
+	// or from a gap of another chain that then had some of this one's slots (C9).
 	Gaps   []view.Gap `json:"gaps,omitempty"`
 	Rivals []string   `json:"rivals,omitempty"`
+
+	// WrittenOff lists the nodes that have been declared lost since this retired chain last had a log (C9).
+	WrittenOff []string `json:"written_off,omitempty"`
 
 	// Forked is the view of a rebuild that found two lines of managers. Both may have used the numbers below it (M5).
 	Forked view.Number `json:"forked,omitempty"`

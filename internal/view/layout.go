@@ -43,6 +43,14 @@ func (r Range) Join(o Range) Range {
 	return Range{min(r.First, o.First), max(r.Last, o.Last)}
 }
 
+// Span returns the least range that has the slots of both. Either may be empty.
+func (r Range) Span(o Range) Range {
+	if o == NoSlots {
+		return r
+	}
+	return r.Join(o)
+}
+
 // Without returns what is left once one end of the range is taken away.
 func (r Range) Without(end Range) Range {
 	switch end = r.Intersect(end); {
@@ -112,7 +120,7 @@ type Holding struct {
 	Awaits *Share `json:"awaits,omitempty"`
 	// Retired says that the chain has no slots, and will get none. Slots are then its last. Its members stay for a while, to serve its feed.
 	Retired bool `json:"retired,omitempty"`
-	// Gone says that it has no members any more either, and that every node may forget it.
+	// Gone says that it has no members any more either. Its gaps stay, for the copies that have yet to return (C9).
 	Gone bool `json:"gone,omitempty"`
 }
 
@@ -134,6 +142,19 @@ func (m *Map) SlotsOf(id ChainID) (Range, bool) {
 		return Range{}, false
 	}
 	return m.Chains[id].outline.Range(id, &m.Settings)
+}
+
+// HeirsAreWhole reports whether every chain that has any of a retired chain's last slots is whole, and serves.
+func (m *Map) HeirsAreWhole(id ChainID) bool {
+	last := m.Chains[id].outline.Slots
+	if last == nil {
+		return true
+	}
+	layout := m.Layout()
+	return !slices.ContainsFunc(layout[layout.Index(last.First):layout.Index(last.Last)+1], func(heir Share) bool {
+		a := m.Chain(heir.Chain)
+		return !a.Whole || a.Halted
+	})
 }
 
 // slotIndex is a layout, and a table that spares each request a search of it. With an entry for each slot, that would not stay in the processor's cache.

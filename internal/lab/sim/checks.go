@@ -24,6 +24,8 @@ const (
 	ReadyFirst   Check = "a source releases only the freeze for which its target is ready"
 	ChainsDecide Check = "the managers end a move only on a chain's word"
 	MovesEnd     Check = "every move ends by itself, and leaves no row behind"
+	HeirsHalt    Check = "slots that have two histories are served by no chain, and the other history's keys are set aside"
+	ChainsEnd    Check = "a retired chain goes once its feed has run out, and so does each needless copy of it"
 
 	FeedWhole       Check = "the feed gives every committed entry, in order and once"
 	FeedCurrent     Check = "a feed ends no earlier than what had committed when it was read"

@@ -75,12 +75,13 @@ func (d *disk) spoil(most int) {
 	}
 }
 
-// reportDamage tells of the logs that have been cut, and of those that no replica speaks for.
+// reportDamage tells of the feeds that have run out, of the logs that have been cut, and of those that no replica speaks for.
 func (n *node) reportDamage(report *view.NodeReport) {
 	for i, said := range report.Replicas {
 		if s := n.disk.chains[said.Chain]; s != nil {
 			report.Replicas[i] = said.WithFloor(s.scar.Floor)
 		}
+		report.Replicas[i].Spent = n.chains[said.Chain].feedSpent
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.disk.chains)) {
 		if s := n.disk.chains[id]; s.lacking() {

@@ -33,6 +33,7 @@ type oracle struct {
 
 	follower       *follower // nil in most stories
 	awaitsOperator bool      // see checkFailoverAmidChanges
+	feedSpent      bool      // see ending.spendFeed
 	// fewClocks says that replicas has been below three, so that a wrong clock could not be outvoted (E1).
 	fewClocks bool
 
@@ -225,7 +226,7 @@ func (o *oracle) noteRestart(n *node) {
 func (o *oracle) noteIssued(was, is *plan.Chain) {
 	o.tracef("chain %d: %v (%s)", o.id, is.View, is.History[len(is.History)-1].Reason)
 	o.issuedAt, o.fewClocks = o.now, o.fewClocks || o.sizesOf(&is.View).Replicas < 3
-	if was.View.Number == 0 || was.View.Provisional {
+	if was.View.Number == 0 || was.View.Provisional || is.Gone {
 		o.reachIf(was.View.Provisional && is.View.Provisional, BootstrapRetried)
 		return
 	}

@@ -76,6 +76,9 @@ func (n *node) checkBriefing(known *plan.State) {
 // checkTakeover is V7, judged by what the left-out members could do and not by what the planner
 // knows: each must either need the promise of a member that stays, or be unable to win the arbiters.
 func (o *oracle) checkTakeover(before *plan.State, next *view.View) {
+	if len(next.Members) == 0 { // The chain has gone, and had no slot that a lease could serve.
+		return
+	}
 	for _, r := range o.replicas {
 		v := r.logic.View()
 		if r.place() < 0 || v.Number < o.current.Number || v.Number >= next.Number || next.Index(r.info.Name, r.incarnation) >= 0 {

@@ -26,8 +26,8 @@ func (w *world) relapsing() {
 // relapseFaults leave copies on nodes that are no members.
 var relapseFaults = []fault{(*world).stopGracefully, (*world).pause, (*world).cutLink, (*world).slowDisks, (*world).drain}
 
-// relapse stops everything, the clients for good. Most nodes then start on an old or an empty disk, and the true disks turn up late.
-func (w *world) relapse() {
+// stopEverything stops the nodes, and the clients for good. Only the managers start again.
+func (w *world) stopEverything() {
 	w.tracef("everything stops")
 	for _, n := range w.nodes {
 		if n.up {
@@ -40,6 +40,11 @@ func (w *world) relapse() {
 	for _, n := range w.panel.managers {
 		n.startAsManager()
 	}
+}
+
+// relapse stops everything. Most nodes then start on an old or an empty disk, and the true disks turn up late.
+func (w *world) relapse() {
+	w.stopEverything()
 	for _, n := range w.nodes {
 		own := copyOf(n.disk.chains)
 		late := func() {

@@ -116,7 +116,7 @@ func (w *world) tracef(format string, args ...any) {
 
 // fail ends the run.
 func (w *world) fail(check Check, format string, args ...any) {
-	if w.relapsed && check != LastCopyKept {
+	if w.relapsed && check != LastCopyKept && check != HeirsHalt && check != ChainsEnd {
 		return
 	}
 	w.result.Failure = &Failure{check, w.now, fmt.Sprintf(format, args...)}
