@@ -68,6 +68,7 @@ type outbox struct {
 
 	mu    sync.Mutex
 	queue *Queue
+	began map[command.Serial]time.Time // the deliveries that are under way
 }
 
 // NewCourier returns a courier for the named node. It has links of its own, so that no client's backlog holds it up.
@@ -186,6 +187,7 @@ func (c *Courier) outbox(ctx context.Context, id view.ChainID) *outbox {
 	}
 	o := &outbox{replica: replica, ticket: ticket, queue: NewQueue(id, c.node.Map().Settings.ChainsAtInit())}
 	o.queue.ChainOf = c.chainOf
+	o.began = map[command.Serial]time.Time{}
 	o.sealedTurns = make(chan struct{}, window)
 	o.ctx, o.stop = context.WithCancel(ctx)
 	c.mu.Lock()
@@ -215,6 +217,9 @@ func (c *Courier) drop(id view.ChainID) {
 // carry never gives up, since only the other chain may refuse a transfer (T4).
 func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 	began := time.Now()
+	o.mu.Lock()
+	o.began[d.Number] = began
+	o.mu.Unlock()
 	var held time.Duration    // how long it has waited for a refund, which is not while the other chain gives no answer (T3)
 	var queued command.Serial // the newest transfer when that began
 	patient := true
@@ -255,6 +260,7 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 	}
 	o.mu.Lock()
 	o.queue.Settled(d)
+	delete(o.began, d.Number)
 	o.mu.Unlock()
 	c.lookSoon(id)
 }
@@ -362,6 +368,9 @@ func (c *Courier) Stats() Stats {
 	for _, o := range outboxes {
 		o.mu.Lock()
 		count, oldest := o.queue.Backlog()
+		for _, began := range o.began { // Serials never fall, so after a wrong time of day theirs may lie in the future.
+			stats.Oldest = max(stats.Oldest, time.Since(began))
+		}
 		o.mu.Unlock()
 		if stats.Pending += count; oldest != 0 {
 			stats.Oldest = max(stats.Oldest, time.Since(oldest.Taken().Time()))
