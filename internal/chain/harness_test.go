@@ -24,6 +24,7 @@ type world struct {
 	now          chain.Time
 	clockJump    time.Duration
 	nodes        []*node
+	roster       *view.Map // has only the nodes
 	newest       view.View
 	gaps         []view.Gap
 	noMajority   bool
@@ -88,6 +89,10 @@ func (w *world) node(name string) *node {
 	n.wipe()
 	n.start()
 	w.nodes = append(w.nodes, n)
+	w.roster = &view.Map{Nodes: map[string]view.NodeInfo{}}
+	for _, n := range w.nodes {
+		w.roster.Nodes[n.name] = view.NodeInfo{Name: n.name}
+	}
 	return n
 }
 
@@ -119,6 +124,7 @@ func (n *node) wipe() { n.log, n.floor, n.applied, n.state = nil, 0, view.Positi
 func (n *node) start() {
 	n.pending = slices.DeleteFunc(n.pending, func(s step) bool { return s.on == n })
 	n.paused, n.clock = false, new(timeofday.Clock)
+	n.clock.Locate(n.name, func() *view.Map { return n.roster })
 	n.tickClock()
 	n.Replica = chain.New(chain.Config{
 		Chain: n.id, Node: n.name, Settings: n.settings, Standstill: n.standstill, Started: n.now, Learners: &n.learners, Clock: n.clock,

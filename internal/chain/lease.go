@@ -208,7 +208,7 @@ func (r *Replica) onGrant(sender *mate, m *Message) {
 	if r.anySilent {
 		r.noteSilence()
 	}
-	r.clock.Hear(sender.Node, m.word(), m.Asked, r.now, len(r.view.Members))
+	r.clock.Hear(sender.Node, m.word(), m.Asked, r.now)
 	if m.Promised {
 		sender.promisedUntil = max(sender.promisedUntil, promiseEnds(m.Asked, m.Lease))
 		r.publishLease()

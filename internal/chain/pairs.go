@@ -58,7 +58,6 @@ type giver struct {
 	term   uint64
 	chains map[view.ChainID]*standing
 	renewal
-	members int // of the largest view among chains, or 0 if that must be worked out again
 	// awaited says that no answer has come since the last beat, and missed that a whole beat has passed so.
 	awaited, missed bool
 }
@@ -75,11 +74,10 @@ type diskState struct{ slow, nearlyFull, exhausted bool }
 
 // standing is one replica's hold on a giver's renewals.
 type standing struct {
-	chain   view.ChainID
-	members int
-	since   uint64  // the beat in which it was taken up
-	giver   *giver  // nil once the promise no longer stands
-	last    renewal // what it had come to by then
+	chain view.ChainID
+	since uint64  // the beat in which it was taken up
+	giver *giver  // nil once the promise no longer stands
+	last  renewal // what it had come to by then
 }
 
 // NewPairs takes a random number that tells this process from all others. Its terms count on from that.
@@ -247,9 +245,6 @@ func (p *Pairs) hold(v *view.View, node string, term uint64) *standing {
 		s = &standing{chain: v.Chain, since: p.beats, giver: g}
 		g.chains[v.Chain] = s
 	}
-	if s.members != len(v.Members) {
-		s.members, g.members = len(v.Members), 0
-	}
 	return s
 }
 
@@ -265,7 +260,7 @@ func (p *Pairs) end(s *standing) {
 		return
 	}
 	g := s.giver
-	s.giver, s.last, g.members = nil, g.renewal, 0
+	s.giver, s.last = nil, g.renewal
 	delete(g.chains, s.chain)
 	p.Wake(s.chain)
 	if len(g.chains) == 0 {
@@ -301,20 +296,11 @@ func (p *Pairs) onGrant(g *giver, m *Message) (news bool) {
 		g.until = max(g.until, until)
 	}
 	g.measure(p.now - m.Asked)
-	p.clock.Hear(g.node, m.word(), m.Asked, p.now, g.largestView())
+	p.clock.Hear(g.node, m.word(), m.Asked, p.now)
 	if news {
 		p.wakeHolders(g)
 	}
 	return news
-}
-
-func (g *giver) largestView() int {
-	if g.members == 0 {
-		for _, s := range g.chains {
-			g.members = max(g.members, s.members)
-		}
-	}
-	return g.members
 }
 
 // renewed returns what the PairGrants have made of a promise, and whether it still stands. The hold may be nil.

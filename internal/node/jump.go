@@ -16,8 +16,9 @@ import (
 // jumpFile exists while a jump of the clocks waits for the operator, so that restarting every node does not make it true (E1).
 const jumpFile = "clock-jump.json"
 
-// recallJump goes on without a file that it cannot read, since the node's peers have their own.
+// recallJump readies the clock to hear peers. It goes on without a file that it cannot read, since the node's peers have their own.
 func (n *node) recallJump() (memo timeofday.Memo) {
+	n.clock.Locate(n.Info.Name, n.Map)
 	file, err := os.ReadFile(filepath.Join(n.Dir, jumpFile))
 	if err == nil {
 		err = errors.Join(durable.CheckSeal(file), json.Unmarshal(file, &memo))

@@ -1,7 +1,7 @@
 // Package timeofday tells a node what time it is, and how sure of that it can be (rule E1).
 //
 // A node has one Clock, for all its chains. The Clock keeps a trusted time, which follows the median of the
-// node's own time of day and its peers'. If that median jumps, either time may be the wrong one. The Clock
+// clocks of its own machine and its peers'. If that median jumps, either time may be the wrong one. The Clock
 // then gives the interval between the two, until the jump is undone or believed.
 //
 // It does no I/O and reads no clock. Every "now" is a reading of the node's steady clock (L2).
@@ -36,18 +36,21 @@ const (
 type Clock struct {
 	reading atomic.Pointer[Reading]
 
-	mu     sync.Mutex
-	now    time.Duration
-	own    offset
-	lease  time.Duration
-	quorum int                       // how many clocks it takes to trust a new time
-	chains map[view.ChainID]struct{} // those of which the node is a member
-	peers  peers
-	belief *belief // nil until enough clocks have agreed, or a peer has told its own
-	memo   Memo
-	tie    tie
+	mu       sync.Mutex
+	now      time.Duration
+	own      offset
+	lease    time.Duration
+	quorum   int // how many nodes must have answered before a new time is trusted
+	replicas int
+	voters   voters
+	chains   map[view.ChainID]struct{} // those of which the node is a member
+	peers    peers
+	belief   *belief // nil until enough clocks have agreed, or a peer has told its own
+	memo     Memo
+	tie      tie
 
-	unsettledSince time.Duration // when the reading's Bound ceased to be Firm
+	unsettledSince   time.Duration // when the reading's Bound ceased to be Firm
+	unconfirmedSince time.Duration // see Status.Unconfirmed
 }
 
 // belief is the time that a node trusts.
@@ -84,12 +87,20 @@ func (c *Clock) Recall(m Memo) {
 	c.review()
 }
 
+// Locate names the clock's node, and says where to find its newest map, which may be nil. The map tells
+// which machines ought to answer, and which peers share one. The function must not call the Clock.
+func (c *Clock) Locate(node string, newest func() *view.Map) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.voters = voters{self: node, newest: newest, mates: map[view.ChainID][]string{}, expected: map[string]struct{}{}}
+}
+
 // Configure takes the cluster's settings.
 func (c *Clock) Configure(s view.Settings) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if quorum := max(1, min(ClocksNeeded, s.Replicas)); quorum != c.quorum || s.Lease != c.lease {
-		c.lease, c.quorum = s.Lease, quorum
+	if s.Replicas != c.replicas || s.Lease != c.lease {
+		c.lease, c.replicas, c.quorum = s.Lease, s.Replicas, max(1, min(ClocksNeeded, s.Replicas))
 		c.review()
 	}
 }
@@ -122,12 +133,12 @@ func (c *Clock) Tick(now, timeOfDay time.Duration) {
 	c.review()
 }
 
-// Hear takes a peer's answer to a question that left at the time asked, in a view of so many members.
-func (c *Clock) Hear(peer string, word Word, asked, now time.Duration, members int) {
+// Hear takes a peer's answer to a question that left at the time asked.
+func (c *Clock) Hear(peer string, word Word, asked, now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if now-asked <= c.lease { // A slower answer says too little.
-		c.note(sample{peer: peer, Word: word, asked: asked, heard: now, members: members})
+		c.note(sample{peer: peer, Word: word, asked: asked, heard: now})
 	}
 }
 
@@ -180,8 +191,8 @@ func (c *Clock) review() {
 	if len(c.chains) == 0 {
 		c.belief = nil // A node in no chain misses what its cluster comes to believe, so it keeps nothing to come back with.
 	}
-	c.inherit()
-	v := c.peers.vote(c.own)
+	v := c.vote(false)
+	c.inherit(v)
 	if c.belief == nil && c.quorum > 0 {
 		c.begin(v)
 	}
@@ -190,7 +201,7 @@ func (c *Clock) review() {
 		c.follow(v)
 		c.updateMemo()
 	}
-	c.publish()
+	c.publish(v)
 }
 
 func (c *Clock) updateMemo() {
@@ -205,13 +216,16 @@ func (c *Clock) updateMemo() {
 // follow moves the trusted time with the clocks, unless they have jumped.
 func (c *Clock) follow(v vote) {
 	b := c.belief
-	if v.clocks() == 1 && c.quorum > 1 {
+	if v.nodes == 1 && c.quorum > 1 {
 		return // One clock proves nothing.
 	}
 	// Where no majority says otherwise, the trusted time stands.
 	shown := v.median(b.trusted)
-	if v.clocks() >= c.quorum && v.gap() <= c.lease {
+	if v.nodes >= c.quorum && v.agreesWithin(c.lease) {
 		shown = v.median(c.own) // If all are right, that is exactly the node's own.
+	}
+	if heard := v.heard().median(b.trusted); far(heard, b.trusted) && !far(shown, b.trusted) {
+		shown = heard // Too few to be believed, but they may be right.
 	}
 	if !far(shown, b.trusted) {
 		b.trusted, b.jump = shown, nil

@@ -61,7 +61,7 @@ func (w *world) run(d, step time.Duration) {
 			for _, peer := range w.machines {
 				if peer != m && !m.cut && !peer.cut {
 					word := peer.Read().Tell(w.steady(peer, w.now-w.roundTrip/2))
-					m.Hear(peer.name, word, w.steady(m, w.now-w.roundTrip), w.steady(m, w.now), len(w.machines))
+					m.Hear(peer.name, word, w.steady(m, w.now-w.roundTrip), w.steady(m, w.now))
 				}
 			}
 		}

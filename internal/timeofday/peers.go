@@ -14,11 +14,11 @@ type Word struct {
 
 // sample is a peer's newest Word, which was spoken some time between asked and heard.
 type sample struct {
-	peer string
+	peer    string
+	machine string // the peer's; set only in a vote
 	Word
 	asked, heard time.Duration
 	drift        time.Duration // how far the steady clock may have strayed since
-	members      int           // of the view in which it was asked
 	oneWay       bool          // see Clock.Overhear
 }
 
@@ -102,63 +102,20 @@ func (p *peers) doubtUntil(trusted offset) (until time.Duration) {
 }
 
 // latest is for a node that trusts no time. It returns the latest clock that may be right,
-// and whether all those that may be right agree. After a tie, any may be right.
-func (p *peers) latest(own offset, tied bool) (latest offset, agreed bool) {
-	latest, latestNear, near, among := own, own, 1, 1+len(p.samples)
+// and whether all those that may be right agree. Those far from its own are wrong only if they are outvoted.
+func (p *peers) latest(own offset, outvoted bool) (latest offset, agreed bool) {
+	latest, latestNear, allNear := own, own, true
 	for _, s := range p.samples {
 		low, _ := s.bounds(s.TimeOfDay)
-		latest, among = max(latest, low), max(among, s.members)
-		if !far(low, own) {
-			latestNear, near = max(latestNear, low), near+1
+		latest = max(latest, low)
+		if far(low, own) {
+			allNear = false
+		} else {
+			latestNear = max(latestNear, low)
 		}
 	}
-	if near == 1+len(p.samples) || 2*near > among && !tied {
+	if allNear || outvoted {
 		return latestNear, true
 	}
 	return latest, false
-}
-
-// vote is where the node's own clock and its peers' lie, each between a low and a high. Both lists are sorted.
-type vote struct {
-	lows, highs []offset
-	among       int // the clocks, or the members of the largest view if some of those are silent
-}
-
-func (p *peers) vote(own offset) vote {
-	v := vote{lows: []offset{own}, highs: []offset{own}}
-	for _, s := range p.samples {
-		if !s.oneWay {
-			low, high := s.bounds(s.TimeOfDay)
-			v.lows, v.highs, v.among = append(v.lows, low), append(v.highs, high), max(v.among, s.members)
-		}
-	}
-	v.among = max(v.among, v.clocks())
-	slices.Sort(v.lows)
-	slices.Sort(v.highs)
-	return v
-}
-
-func (v vote) clocks() int { return len(v.lows) }
-
-// median returns the time nearest to t that the median can be.
-func (v vote) median(t offset) offset {
-	return clamp(t, v.lows[(v.clocks()-1)/2], v.highs[v.clocks()/2])
-}
-
-// gap is how far the later half of the clocks is from the earlier half, at the least.
-func (v vote) gap() time.Duration { return v.lows[v.clocks()/2] - v.highs[(v.clocks()-1)/2] }
-
-// carries reports whether enough clocks have voted, and a majority shows about that time. Silent members count against it.
-func (v vote) carries(t offset, quorum int) bool {
-	return v.clocks() >= quorum && 2*v.near(t) > v.among
-}
-
-// near counts the clocks that show about that time.
-func (v vote) near(t offset) (clocks int) {
-	for _, low := range v.lows {
-		if !far(low, t) {
-			clocks++
-		}
-	}
-	return clocks
 }

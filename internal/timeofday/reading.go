@@ -36,18 +36,20 @@ type Status struct {
 	Jump time.Duration
 	// NeedsOperator says that the doubt ends only if the clocks return, or by Accept.
 	NeedsOperator bool
-	// Unconfirmed says that the node has long had no time to trust, since it hears no other clock, or they disagree.
+	// Unconfirmed says that the node has long had no time to trust, since it hears too few clocks, or they disagree.
 	Unconfirmed bool
 	// Error is how far the machine's clock is ahead of the trusted time.
 	Error time.Duration
 }
 
-func (c *Clock) publish() {
+func (c *Clock) publish(v vote) {
 	r := &Reading{own: c.own, Memo: c.memo}
 	if b := c.belief; b == nil {
 		r.objects = c.objects()
+		all := c.vote(true)
+		outvoted := all.near(c.own) >= all.majority() && c.now >= c.tie.heldUntil
 		var agreed bool
-		if r.latest, agreed = c.peers.latest(c.own, c.now < c.tie.heldUntil); len(c.peers.samples) == 0 {
+		if r.latest, agreed = c.peers.latest(c.own, outvoted); len(c.peers.samples) == 0 {
 			r.bound = kv.Unknown
 		} else if !agreed {
 			r.bound = kv.Contested
@@ -66,7 +68,10 @@ func (c *Clock) publish() {
 		c.unsettledSince = c.now
 	}
 	unsettled := c.now - c.unsettledSince
-	r.Unconfirmed = !r.isTrusted && unsettled > graceLeases*c.lease
+	if r.isTrusted || len(c.chains) == 0 || v.nodes < c.quorum && r.bound == kv.Firm { // Status reports so short a chain anyway.
+		c.unconfirmedSince = c.now
+	}
+	r.Unconfirmed = c.now-c.unconfirmedSince > graceLeases*c.lease
 	if r.bound == kv.Contested && unsettled >= SettleTime {
 		r.bound = kv.Firm
 	}

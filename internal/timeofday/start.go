@@ -10,18 +10,20 @@ type tie struct{ since, heldUntil time.Duration }
 
 // inherit gives a newcomer the time that its peers trust. Newcomers may hear each other first, so for a while it still
 // yields to a peer that has seen a jump, or that trusts an earlier time. Its interval then spans both.
-func (c *Clock) inherit() {
+func (c *Clock) inherit(v vote) {
 	b := c.belief
+	// One peer's word is not enough to delete by: a majority must back the time, or it must come with a doubt.
+	isSafe := func(t offset) bool { return v.backs(t, c.own, c.lease) || far(v.heard().median(t), t) }
 	mayKnowBetter := func(s sample, trusted offset) bool {
 		return s.DoubtFor > 0 || b != nil && b.trusted-trusted > SmallestJump
 	}
 	if b == nil || c.now < b.heedsUntil && b.jump == nil {
-		if t, ok := c.peers.trusted(c.own, mayKnowBetter); ok && (b == nil || far(t, b.trusted)) {
+		if t, ok := c.peers.trusted(c.own, mayKnowBetter); ok && (b == nil || far(t, b.trusted)) && isSafe(t) {
 			c.trust(t)
 		}
 	}
 	if c.belief == nil {
-		if t, ok := c.peers.trusted(c.own, func(sample, offset) bool { return true }); ok {
+		if t, ok := c.peers.trusted(c.own, func(sample, offset) bool { return true }); ok && isSafe(t) {
 			c.trust(t)
 		}
 	}
@@ -29,7 +31,7 @@ func (c *Clock) inherit() {
 
 // keepHeeding lets a node stay a newcomer while members are silent, since those may be the ones that kept running.
 func (c *Clock) keepHeeding(v vote) {
-	if b := c.belief; c.now < b.heedsUntil && v.clocks() < v.among {
+	if b := c.belief; c.now < b.heedsUntil && v.nodes > 1 && v.clocks() < v.among {
 		b.heedsUntil = c.now + heedLeases*c.lease
 	}
 }
@@ -41,7 +43,7 @@ func (c *Clock) begin(v vote) {
 	case v.clocks() < c.quorum:
 	case v.near(shown) == v.clocks():
 		c.tie = tie{}
-	case v.gap() > SmallestJump:
+	case !v.heard().agreesWithin(SmallestJump):
 		if c.tie == (tie{}) || c.now > c.tie.heldUntil+c.lease {
 			c.tie.since = c.now
 		}
@@ -49,7 +51,7 @@ func (c *Clock) begin(v vote) {
 	}
 	// Those with a memo go first, and the others inherit. The other way round, one node that has lost its memo would undo them all.
 	waits := c.now < c.tie.heldUntil || c.memo == (Memo{}) && c.peers.anyObjects()
-	if !waits && v.carries(shown, c.quorum) {
+	if !waits && v.agreesWithin(c.lease) && v.carries(shown, c.quorum) {
 		c.trust(shown - c.memo.left(c.now+shown))
 	}
 }

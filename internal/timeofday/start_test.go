@@ -86,9 +86,9 @@ func TestANewcomerHeedsAnEarlierTimeThatIsNotInDoubt(t *testing.T) {
 	m.skew = day
 	w.restart(m)
 	now := w.steady(m, w.now)
-	m.Hear("wrong", Word{TimeOfDay: epoch + w.now + day}, now, now, 5)
-	m.Hear("wrong too", Word{TimeOfDay: epoch + w.now + day}, now, now, 5)
-	m.Hear("older", Word{TimeOfDay: epoch + w.now, Trusted: epoch + w.now}, now, now, 5)
+	m.Hear("wrong", Word{TimeOfDay: epoch + w.now + day}, now, now)
+	m.Hear("wrong too", Word{TimeOfDay: epoch + w.now + day}, now, now)
+	m.Hear("older", Word{TimeOfDay: epoch + w.now, Trusted: epoch + w.now}, now, now)
 	w.machines = w.machines[:1]
 	w.expect(t, 0, day, time.Millisecond)
 }

@@ -112,6 +112,7 @@ func (n *node) every(period time.Duration, run func()) {
 func (n *node) start() {
 	n.life++
 	n.process = process{up: true, started: n.time(), day: new(timeofday.Clock), memory: n.disk.memory}
+	n.day.Locate(n.info.Name, func() *view.Map { return n.latest })
 	n.pairs = chain.NewPairs(pairHost{n}, n.day, view.Incarnation(1+n.rand.Uint64N(1<<53)))
 	n.tick()
 	n.after(n.upTo(n.leases(1)/3), n.keepReporting)

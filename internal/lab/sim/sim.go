@@ -47,7 +47,7 @@ func (f *Failure) Error() string {
 // and one in four of the others to one whose managers have their majority while nodes are gone for good, and then to one of old disks.
 // Half of the others go on to the stories of the feed and of damaged logs, and the rest to two of an operator.
 // One in eight ends with the story of restarts from most disks.
-// One seed in 16 also has the story of the time of day, and one in 128 that of splits and merges, and one in 64 that of three regions.
+// One seed in 16 also has the story of the time of day, one in 32 that of shared clocks, one in 128 that of splits and merges, and one in 64 that of three regions.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
 	first := w.play(func() {
@@ -67,6 +67,12 @@ func Run(seed uint64, options Options) Result {
 		w.tracef("the story of the time of day begins")
 		w.result = first
 		first = w.play(w.keepingTime)
+	}
+	if first.Failure == nil && seed%32 == 13 {
+		w = newWorld(seed, sharedClocksStory, options)
+		w.tracef("the story of shared clocks begins")
+		w.result = first
+		first = w.play(w.sharingClocks)
 	}
 	if first.Failure == nil && seed%64 == 11 {
 		w = newWorld(seed, 41, options)
