@@ -47,3 +47,17 @@ func TestSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestNamingOneWriteGrantsNoOther(t *testing.T) {
+	for _, write := range []string{"spend", "hspend", "tagerase", "give", "hmove", "txn|incrby", "transfer|give"} {
+		u, err := Limited("u", "+txn +transfer +"+write)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, carrier := range carriers {
+			if u.Permit(carrier, "set") == nil || u.PermitRequire(carrier, "get") == nil {
+				t.Errorf("+%s allows other steps of a %s", write, carrier)
+			}
+		}
+	}
+}

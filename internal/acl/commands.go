@@ -13,9 +13,6 @@ var carriers = []string{"txn", "transfer"}
 // gives exist only as steps, so they come with TRANSFER.
 var gives = []string{"give", "hgive", "sgive", "hmove"}
 
-// spends exist only as steps too. They destroy goods, so they need permission as any other write does.
-var spends = []string{"spend", "hspend"}
-
 type step struct{ carrier, command string }
 
 // commands are those that a user may run.
@@ -24,8 +21,8 @@ type commands struct {
 	// barred have been taken away by a rule that left the carriers alone, such as -del. So they are no steps either.
 	barred map[string]bool
 	named  map[step]bool // by rules such as +txn|incrby
-	// onlyCarriers says that no other write is allowed. The carriers would be of no use then, so they bring REQUIRE and the
-	// ordinary writes with them. That is how a shop makes every write under a request ID, and none without one.
+	// onlyCarriers says that no other write is granted, even as a step. The carriers would be of no use then, so they bring
+	// REQUIRE and the ordinary writes with them. That is how a shop makes every write under a request ID, and none without one.
 	onlyCarriers bool
 }
 
@@ -36,7 +33,8 @@ func newCommands() *commands {
 // finish follows the last rule.
 func (c *commands) finish() {
 	c.onlyCarriers = len(commandsThat(func(name string) bool {
-		return c.allowed[name] && isOrdinaryWrite(name) && !slices.Contains(carriers, name) && !slices.Contains(gives, name) && !slices.Contains(spends, name)
+		granted := c.allowed[name] || slices.ContainsFunc(carriers, func(carrier string) bool { return c.named[step{carrier, name}] })
+		return granted && slices.Contains(catalog[name], "write") && !slices.Contains(carriers, name)
 	})) == 0
 }
 
