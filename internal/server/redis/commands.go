@@ -181,6 +181,8 @@ func (s *Session) Run(c *Command, words [][]byte, out []byte, deadline time.Dura
 	reply, err := s.run(c, words)
 	if err == nil || err == ErrQuit {
 		out = encode(out, s.Protocol, reply)
+	} else if isLogin(c, words) {
+		s.logOut()
 	}
 	name, _ := c.resolve(words)
 	if c.beforeAuth { // Its words may have a password.
@@ -209,7 +211,7 @@ func (s *Session) run(c *Command, words [][]byte) (any, error) {
 	switch {
 	case !c.takes(len(words)):
 		return nil, command.WrongArity(c.name)
-	case !s.LoggedIn() && !c.beforeAuth:
+	case !s.LoggedIn() && !c.beforeAuth && !(s.InMulti() && c.inMulti == atOnce): // It may end the MULTI that its login has doomed.
 		return nil, ErrNoAuth
 	}
 	if err := s.permitOwn(c, words); err != nil {
