@@ -2,12 +2,13 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"time"
 
 	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/jsonline"
+	"github.com/tallow-arcade/picket/internal/top"
 )
 
 type tagCommands struct {
@@ -42,7 +43,7 @@ func (c *tagListCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(ctx context.Context, store *client.Client) error {
 		keys, err := store.TagKeys(ctx, c.Tag)
 		for _, key := range keys {
-			fmt.Println(key)
+			fmt.Println(top.Printable(key))
 		}
 		return err
 	})
@@ -55,10 +56,16 @@ func (c *tagExportCommand) Run(ctx context.Context) error {
 			return err
 		}
 		changes, err := store.ExportTag(ctx, c.Tag)
-		for i := 0; i < len(changes) && err == nil; i++ {
-			err = json.NewEncoder(os.Stdout).Encode(wordsOf(changes[i]))
+		if err != nil {
+			return err
 		}
-		return err
+		lines := jsonline.Writer{Out: os.Stdout}
+		for _, change := range changes {
+			if err := lines.Write(wordsOf(change)); err != nil {
+				return err
+			}
+		}
+		return lines.Finish()
 	})
 }
 
@@ -66,9 +73,9 @@ func (c *tagEraseCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(ctx context.Context, store *client.Client) error {
 		keys, err := store.EraseTag(ctx, c.Tag)
 		if err != nil {
-			return fmt.Errorf("%w; some of %s may be left, so run this again", err, c.Tag)
+			return fmt.Errorf("%w; some of %s may be left, so run this again", err, top.Printable(c.Tag))
 		}
-		fmt.Printf("erased %d keys of %s, and their stored replies; docs/erasing.md says when they leave the feed, the disks and the backups\n", keys, c.Tag)
+		fmt.Printf("erased %d keys of %s, and their stored replies; docs/erasing.md says when they leave the feed, the disks and the backups\n", keys, top.Printable(c.Tag))
 		return nil
 	})
 }

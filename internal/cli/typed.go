@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -9,26 +10,49 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 )
 
-// Types reads the flags that are tagged type:"name", "host", "addr", "peers" or "path", and all whole numbers.
-// Spaces around a value, or around the items of a list, are dropped.
+// Types reads the flags that are tagged type:"name", "host", "addr", "peers" or "path", all other text, and all whole numbers.
+// Spaces around a tagged value, or around the items of a list, are dropped.
 func Types() []kong.Option {
-	return []kong.Option{
+	options := []kong.Option{
 		kong.NamedMapper("name", words(checkName)),
 		kong.NamedMapper("host", words(checkHost)),
 		kong.NamedMapper("addr", words(checkAddr)),
 		kong.NamedMapper("peers", kong.MapperFunc(readPeers)),
 		kong.NamedMapper("path", kong.MapperFunc(readPath)),
-		kong.KindMapper(reflect.Int, kong.MapperFunc(readDecimal)),
+		kong.KindMapper(reflect.String, kong.MapperFunc(readText)),
 	}
+	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
+		options = append(options, kong.KindMapper(kind, kong.MapperFunc(readDecimal)))
+	}
+	return options
+}
+
+// pop returns the next value byte for byte. The parser's own way goes through JSON, which replaces what is not UTF-8.
+func pop(ctx *kong.DecodeContext, what string) (string, error) {
+	token, err := ctx.Scan.PopValue(what)
+	if err != nil {
+		return "", err
+	}
+	return token.String(), nil
+}
+
+func readText(ctx *kong.DecodeContext, target reflect.Value) error {
+	text, err := pop(ctx, "string")
+	target.SetString(text)
+	return err
 }
 
 func isHidden(r rune) bool { return !unicode.IsPrint(r) }
 
 func checkName(name string) error {
+	if !utf8.ValidString(name) {
+		return fmt.Errorf("%+q is not UTF-8", name)
+	}
 	if strings.ContainsFunc(name, isHidden) || strings.ContainsAny(name, `"'“”‘’`) {
 		return fmt.Errorf("%+q has a quotation mark, or a character that cannot be seen", name)
 	}
@@ -61,7 +85,7 @@ func checkAddr(addr string) error {
 func items(ctx *kong.DecodeContext) (list []string, err error) {
 	var text string
 	if ctx.Value.Flag != nil {
-		err = ctx.Scan.PopValueInto("list", &text)
+		text, err = pop(ctx, "list")
 	} else {
 		for _, token := range ctx.Scan.PopWhile(kong.Token.IsValue) {
 			text += token.String() + ","
@@ -88,8 +112,7 @@ func words(check func(string) error) kong.MapperFunc {
 			target.Set(reflect.AppendSlice(target, reflect.ValueOf(list)))
 			return err
 		}
-		var word string
-		err := ctx.Scan.PopValueInto("string", &word)
+		word, err := pop(ctx, "string")
 		if word = strings.TrimSpace(word); word != "" {
 			err = check(word)
 		}
@@ -119,8 +142,7 @@ func readPeers(ctx *kong.DecodeContext, target reflect.Value) error {
 
 // readPath leaves one that is empty, or begins with a space, for refuseStrayCharacters. Made absolute, it would pass, and name the working folder or one in it.
 func readPath(ctx *kong.DecodeContext, target reflect.Value) error {
-	var path string
-	err := ctx.Scan.PopValueInto("path", &path)
+	path, err := pop(ctx, "path")
 	if path != "" && path == strings.TrimSpace(path) {
 		path = kong.ExpandPath(path)
 	}
@@ -130,15 +152,25 @@ func readPath(ctx *kong.DecodeContext, target reflect.Value) error {
 
 // readDecimal takes 0400 for four hundred, where the parser's own would take it for octal.
 func readDecimal(ctx *kong.DecodeContext, target reflect.Value) error {
-	token, err := ctx.Scan.PopValue("number")
+	text, err := pop(ctx, "number")
 	if err != nil {
 		return err
 	}
-	number, err := strconv.Atoi(strings.ReplaceAll(strings.TrimSpace(token.String()), "_", ""))
-	if err != nil {
-		return fmt.Errorf("%+q is not a whole number", token.String())
+	digits, bits := strings.ReplaceAll(strings.TrimSpace(text), "_", ""), target.Type().Bits()
+	if target.CanInt() {
+		var number int64
+		number, err = strconv.ParseInt(digits, 10, bits)
+		target.SetInt(number)
+	} else {
+		var number uint64
+		number, err = strconv.ParseUint(digits, 10, bits)
+		target.SetUint(number)
 	}
-	target.SetInt(int64(number))
+	if errors.Is(err, strconv.ErrRange) {
+		return fmt.Errorf("%+q is out of range", text)
+	} else if err != nil {
+		return fmt.Errorf("%+q is not a whole number", text)
+	}
 	return nil
 }
 
@@ -151,6 +183,9 @@ func refuseStrayCharacters(parsed *kong.Context) error {
 	}
 	for _, value := range values {
 		text, _ := value.Target.Interface().(string)
+		if !value.Tag.Has("verbatim") && !utf8.ValidString(text) {
+			return fmt.Errorf("%s is not UTF-8", value.ShortSummary())
+		}
 		if !value.Tag.Has("verbatim") && (strings.ContainsFunc(text, isHidden) || text != strings.TrimSpace(text)) { // It may hold a password, so it is not shown.
 			return fmt.Errorf("%s begins or ends with a space, or has a character that cannot be seen, such as a carriage return", value.ShortSummary())
 		}

@@ -57,6 +57,8 @@ func TestWhatCouldBeMisreadIsRefused(t *testing.T) {
 		{"node", `--zone="east"`, "quotation mark"},
 		{"node", "--region=\ufeffeu", "cannot be seen"},
 		{"node", "--dir=/data\r", "carriage return"},
+		{"node", "--dir=/donn\xe9es", "not UTF-8"},
+		{"node", "--zone=\xe9", "not UTF-8"},
 		{"node", "--dir= /data", "space"},
 		{"node", "--dir=", "--dir is empty"},
 		{"node", "--users=users ", "space"},
