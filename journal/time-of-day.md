@@ -94,8 +94,8 @@ Not tried: a full disk under the file, an archive in doubt, and the restore of a
 
 ## A start, in detail
 
-A node that starts, or has been in no chain, takes its time from those that it shares chains with, doubt and all. If they have all started afresh, they trust a time once three clocks
-(or `replicas`, if that is less) have answered, and most of the members agree. Until then nothing expires, and the interval ends at the latest clock that a node has heard:
+A node that starts, or has been in no chain, takes its time from those that it shares chains with, doubt and all. If they have all started afresh, they trust a time once three nodes
+(or `replicas`, if that is less) have answered, and [most machines](clock-votes.md) agree. Until then nothing expires, and the interval ends at the latest clock that a node has heard:
 
 - If those clocks are over 10 s apart, lifetimes wait for 30 s, as after a jump back.
 - If half of them stood against the other half, the side that wins waits for as long again, up to an hour. Setting all clocks right ends that at once.
