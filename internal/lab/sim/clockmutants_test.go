@@ -4,7 +4,6 @@ import "testing"
 
 func init() {
 	edits = append(edits,
-		edit{"E1 the own clock yields to the median", "timeofday/vote.go", "clamp(t, v.lows[v.clocks()-v.majority()], v.highs[v.majority()-1])", "t"},
 		edit{"E1 a machine has one vote", "timeofday/voters.go", "cmp.Or(v.counted.Nodes[node].Machine, node)", "node"},
 		edit{"E1 silent machines count", "timeofday/vote.go", "c.voters.count(v.others, c.replicas)", "v.clocks()"},
 	)

@@ -47,7 +47,8 @@ func (f *Failure) Error() string {
 // and one in four of the others to one whose managers have their majority while nodes are gone for good, and then to one of old disks.
 // Half of the others go on to the stories of the feed and of damaged logs, and the rest to two of an operator.
 // One in eight ends with the story of restarts from most disks.
-// One seed in 16 also has the story of the time of day, one in 32 that of shared clocks, one in 128 that of splits and merges, and one in 64 that of three regions.
+// One seed in 16 also has the story of the time of day, one in 32 that of shared clocks, one in 128 that of splits and merges,
+// one in 64 that of three regions, and one in 64 that of a chain's end.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
 	first := w.play(func() {
@@ -61,6 +62,12 @@ func Run(seed uint64, options Options) Result {
 		w.tracef("the story of splits and merges begins")
 		w.result = first
 		first = w.play(w.moving)
+	}
+	if first.Failure == nil && seed%endingEvery == firstEndingSeed {
+		w = newWorld(seed, endingStory, options)
+		w.tracef("the story of a chain's end begins")
+		w.result = first
+		first = w.play(w.endingAChain)
 	}
 	if first.Failure == nil && seed%16 == 7 {
 		w = newWorld(seed, 9, options)
