@@ -112,11 +112,15 @@ const timedBoundLen = 1 + 6
 // pastTimed returns a key just above the state's UUIDv7 receipts, where a copy's walk ends. New receipts go at the end
 // of that space, so a walk that followed them would never finish on a chain that makes them faster than it reads.
 func pastTimed(state kv.Reader) []byte {
+	const times = 1 << 48
 	at := func(milliseconds int) []byte {
+		if milliseconds == times {
+			return []byte{kv.SpaceTimed + 1, timedBoundLen - 1: 0}
+		}
 		key := oldestKept(time.UnixMilli(int64(milliseconds)))
 		return key[:]
 	}
-	return at(sort.Search(1<<48-1, func(milliseconds int) bool {
+	return at(sort.Search(times, func(milliseconds int) bool {
 		none := true
 		state.Keys(at(milliseconds), func([]byte) bool {
 			none = false

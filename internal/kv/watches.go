@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"bytes"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallow-arcade/picket/internal/view"
@@ -49,6 +51,10 @@ func (w *Watches) Note(e Entry) {
 		return
 	}
 	for op := range e.Effects.Ops() {
+		if op.Kind == Delete && bytes.Equal(op.Key, ClosedKey) { // Slots may be back from a chain whose writes are in no entry here.
+			*w = Watches{}
+			return
+		}
 		hash := xxhash.Sum64(op.Key)
 		if list := w.listOf(hash); list != nil {
 			list[hash] = w.VersionOf(e.Position)
