@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/script"
@@ -53,6 +54,16 @@ type queued struct {
 	txn *Request
 }
 
+func (q queued) changesData() bool { return q.txn != nil || q.write }
+
+// ChangesData is IsWrite, but does not count a WATCH, which goes to the head only for its version.
+func (r *Request) ChangesData() bool {
+	if t, is := r.body.(*transaction); is {
+		return slices.ContainsFunc(t.queued, queued.changesData)
+	}
+	return r.IsWrite() && !r.isWatch()
+}
+
 // maxQueuedTxns bounds an EXEC's memory, since a parsed TXN is many times the size of its words.
 const maxQueuedTxns = 4096
 
@@ -87,7 +98,7 @@ func (r *Request) parseExec(words [][]byte) error {
 			return err
 		}
 		t.queued, words = append(t.queued, q), rest
-		t.write = t.write || q.txn != nil || q.write
+		t.write = t.write || q.changesData()
 	}
 	r.body = t
 	return nil

@@ -59,3 +59,13 @@ func TestCallsAreRefusedInOrderWhileTheCatalogCannotBeRead(t *testing.T) {
 		root.send(txn).want("*1 :5")
 	})
 }
+
+func TestAReadOnlyUsersQueuedCallIsJudgedAsExecBindsIt(t *testing.T) {
+	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
+		writing := as("viewer").send("MULTI", "GET k", "FCALL add 1 k 1").want("+OK", "+QUEUED", "+QUEUED")
+		reading := as("viewer").send("WATCH k", "MULTI", "FCALL calls 1 k").want("+OK", "+OK", "+QUEUED")
+		loadCounters(as("root"))
+		writing.send("EXEC", "EXISTS k").want(noCommand("viewer", "fcall"), ":0")
+		reading.send("EXEC").want("*1 :1")
+	})
+}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/tallow-arcade/picket/internal/acl"
+	"github.com/tallow-arcade/picket/internal/auth"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/glob"
@@ -23,6 +25,15 @@ func fromNine(run func(*Session, [][]byte) (any, error)) func(*Session, [][]byte
 		}
 		return run(s, args)
 	}
+}
+
+// PermitSubmitted is Permit for a WATCH or an EXEC, as it is about to run. Rules go by the names of commands and keys, and were
+// checked as those were sent, by the same user. But whether an FCALL writes depends on the library that it is bound to now.
+func (s *Session) PermitSubmitted(request *command.Request) error {
+	if s.access == auth.ReadOnly && request.ChangesData() {
+		return acl.ErrCommand(s.user, "fcall")
+	}
+	return nil
 }
 
 func (s *Session) functionLoad(args [][]byte) (any, error) {
