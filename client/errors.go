@@ -108,7 +108,16 @@ type unsentError struct{ error }
 
 func (e unsentError) Unwrap() error { return e.error }
 
+// attemptOnly ends an error that is not the outcome of its request ID, whatever else it says.
+const attemptOnly = "(this attempt only)"
+
 func judge(err error) failure {
+	f := judgeWords(err)
+	f.outcome = f.outcome && !strings.HasSuffix(err.Error(), attemptOnly)
+	return f
+}
+
+func judgeWords(err error) failure {
 	if errors.Is(err, ErrClosed) {
 		return failure{err: ErrClosed}
 	}

@@ -163,6 +163,7 @@ func TestWhatARetryConcludes(t *testing.T) {
 		"the upgrade may yet free an ID":       {script: []string{"-INDOUBT a", slotHasID}, want: ErrIDReused, inDoubt: true},
 		"a refusal ends the doubt":             {script: []string{"-INDOUBT a", "-REFUSED step 1: b"}, want: ErrRefused},
 		"so does an error in a step":           {script: []string{hangUp, "-ERR overflow (TXN step 1)"}, want: ErrInvalid},
+		"unless it is not stored":              {script: []string{hangUp, "-ERR a (TXN step 1) (this attempt only)"}, want: ErrInvalid, inDoubt: true},
 		"but no other error does":              {script: []string{hangUp, "-ERR max number of clients reached"}, want: ErrInvalid, inDoubt: true},
 		"and an erased refusal":                {script: []string{hangUp, "-IDERASED refused, and a"}, want: ErrIDErased},
 		"an erased success may be this call's": {script: []string{hangUp, "-IDERASED applied, and a"}, want: ErrIDErased, inDoubt: true},

@@ -87,7 +87,7 @@ func TestRequestIDsOutlastARollBackAndAnUpgrade(t *testing.T) {
 	check(this, 1)
 	between := spend(playerOfSlot, newIDs("between"))
 	erase("between")
-	k.write("IDREUSED refused, since another hash tag", "TXN "+slotMate+" "+between[0]+" 3 INCRBY "+slotMate+"wallet 10")
+	k.write("ERR another hash tag", "TXN "+slotMate+" "+between[0]+" 3 INCRBY "+slotMate+"wallet 10")
 
 	restartOn(t, c, old)
 	check(old, 2)

@@ -30,7 +30,7 @@ var (
 	errReusedRefused = errors.New("IDREUSED refused, with other steps")
 	errReusedPending = errors.New("INDOUBT this request ID was used with other steps, by a transfer that is under way; send it again to learn how that ends")
 	// A release of format 8 would not find a second use of an ID, and would say that it was not applied.
-	errSlotHasID = errors.New("IDREUSED refused, since another hash tag of this slot has used this request ID; after `picket upgrade`, each tag has its own")
+	errSlotHasID = OfAttempt(errors.New("ERR another hash tag of this slot has used this request ID; after `picket upgrade`, each tag has its own"))
 )
 
 // A mark is how a receipt lists an owner: the hash of its name, by which an erasure strikes the receipt out (X2).
@@ -70,6 +70,9 @@ func compareOwners(a, b mark) int { return cmp.Compare(a.owner(), b.owner()) }
 type claim struct {
 	receiptKey []byte
 	digest     digest // zero in a claim that only asks
+	// lacksSource says that a step is an EVALSHA. The digest then matches no receipt, and the fingerprint stands in for it.
+	lacksSource bool
+	fingerprint mark
 	// owners has each once. The first `fixed` are in order, and are those that every repeat has too.
 	owners []mark
 	fixed  int
@@ -132,7 +135,7 @@ func (x *execution) lookUp(c *claim) use {
 			}
 		}
 	}
-	var refusal use
+	refusal := x.useAt(c.receiptKey, c.turnedAwayField())
 	decides := func(u use) bool {
 		if u.isOf(c) {
 			return true
@@ -211,6 +214,9 @@ func (x *execution) useAt(key, field []byte) use {
 }
 
 func (u use) isOf(c *claim) bool {
+	if u.receipt != nil && c.lacksSource {
+		return u.receipt.hasFingerprint(c.fingerprint)
+	}
 	return u.receipt != nil && c.digest != digest{} && u.receipt.digest() == c.digest
 }
 
@@ -227,7 +233,7 @@ func (x *execution) keep(key []byte, u use) {
 	}
 	for owner := range u.receipt.owners() {
 		if !bytes.HasPrefix(u.field, owner.field()) {
-			x.draft.add(kv.Op{Kind: kv.Put, Key: key, Field: x.freeField(key, owner), Value: pointerTo(u.field)})
+			x.point(key, owner, u)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 //lint:file-ignore ST1005 The texts are Redis's.
 var (
-	// ErrNoScript matches Parse's error for a request with an EVALSHA in it: see WithSources.
+	// ErrNoScript matches Parse's error for an EVALSHA that is no step of a TXN: see WithSources.
 	ErrNoScript = errors.New("NOSCRIPT No matching script. Please use EVAL.")
 
 	errNestedTxn        = errors.New("ERR a TXN cannot be a step of another")
@@ -58,8 +58,6 @@ func (r *Request) parseScript(s *spec, args [][]byte) (call, error) {
 		return call{}, errNegativeKeyCount
 	case count > int64(len(sent)-2):
 		return call{}, errTooManyKeysNamed
-	case s.names == bySHA:
-		return call{}, ErrNoScript
 	case s.names == byFunction && s.write && Is(args[0], "txn"): // Anywhere else it has been taken for a TXN.
 		return call{}, errNestedTxn
 	case s.names == byFunction:
@@ -91,7 +89,19 @@ func (r *Request) NeedsNine() bool { return r.needsNine }
 
 var evalName, evalReadOnlyName = []byte("EVAL"), []byte("EVAL_RO")
 
-// WithSources turns each EVALSHA of a request into an EVAL, in place. It is for one whose Parse has given ErrNoScript.
+// LacksSource reports whether the request is a TXN with an EVALSHA. As it is, it cannot run, but can get a repeat's reply.
+func (r *Request) LacksSource() bool { return r.isTxn() && r.txn.lacksSource }
+
+// parseCommand is parseCall for a command that is no step, and so has no stored reply that could spare it its source.
+func (r *Request) parseCommand(s *spec, args [][]byte) (call, error) {
+	c, err := r.parseCall(s, args)
+	if err == nil && s.names == bySHA {
+		return call{}, ErrNoScript
+	}
+	return c, err
+}
+
+// WithSources turns each EVALSHA of a request into an EVAL, in place. It is for one that LacksSource, or whose Parse has given ErrNoScript.
 // The node that a client has reached does that, so no other has to know the script, and a TXN is the same request in either form.
 func WithSources(words [][]byte, find func(sha []byte) ([]byte, bool)) error {
 	size := 0

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -108,7 +109,7 @@ func (r *Request) parseQueued(t *transaction, words [][]byte) (q queued, err err
 	if !MayQueue(words[0]) {
 		return q, ErrNotInMulti
 	} else if s := lookup(words[0]); s != nil && !isFcallTxn(s, words) {
-		q.call, err = r.parseCall(s, words[1:])
+		q.call, err = r.parseCommand(s, words[1:])
 		return q, err
 	}
 	if t.txns++; t.txns > maxQueuedTxns {
@@ -152,6 +153,9 @@ func (t *transaction) run(x *execution, p Protocol, out []byte) []byte {
 			return AppendNullArray(out, p)
 		}
 	}
+	if err := t.lacksCode(x); err != nil {
+		return AppendError(out, OfAttempt(err).Error())
+	}
 	start, before := x.spilled+len(out), x.savepoint()
 	out = AppendArray(out, len(t.queued))
 	for _, q := range t.queued {
@@ -175,6 +179,27 @@ func (t *transaction) run(x *execution, p Protocol, out []byte) []byte {
 		}
 	}
 	return out
+}
+
+// lacksCode returns the error that fails a whole EXEC if it needs an unknown script, or libraries that do not fit in it.
+// A TXN whose ID has been used needs neither.
+func (t *transaction) lacksCode(x *execution) error {
+	for _, q := range t.queued {
+		var err error
+		if q.txn == nil {
+			err = q.unrunnable()
+		} else if err = q.txn.txn.unrunnable(); err != nil && x.needsNoCode(&q.txn.txn) {
+			continue
+		}
+		if errors.Is(err, ErrNoScript) || errors.Is(err, errRequestTooLarge) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *execution) needsNoCode(t *txn) bool {
+	return x.isRepeat(&t.claim) && (!t.lacksSource || x.lookUp(&t.claim).isOf(&t.claim))
 }
 
 // readAmongWrites stops a large read early, since the reply to a write is whole in memory.

@@ -1,7 +1,9 @@
 package command
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 )
@@ -48,7 +50,7 @@ func Bind(words [][]byte, functions Functions) [][]byte {
 	for _, word := range bound {
 		size += len(word)
 	}
-	if size > MaxRequest && stepWords(words) != nil { // The TXN may have been applied while its libraries were smaller.
+	if size > MaxRequest && (stepWords(words) != nil || Is(words[0], ExecName)) { // A TXN may have been applied while its libraries were smaller.
 		return appendBound(bound[:0], words, oversized{})
 	}
 	return bound
@@ -100,20 +102,31 @@ func (c call) asSent() (name string, args [][]byte) {
 	return c.name, c.args
 }
 
-// unrunnable returns the error that Bind has put in place of a function's library, if any.
+// unrunnable returns the error of a call that has no code: an EVALSHA's, or what Bind has put in place of a function's library.
 func (c call) unrunnable() error {
-	if c.names != byBoundFunction {
+	if c.names == bySHA {
+		return ErrNoScript
+	} else if c.names != byBoundFunction {
 		return nil
-	} else if last := c.args[len(c.args)-1]; len(last) > 0 && last[0] == '-' {
-		return disarmed(errors.New(string(last[1:])))
 	}
-	return nil
+	switch text, failed := bytes.CutPrefix(c.args[len(c.args)-1], []byte("-")); {
+	case !failed:
+		return nil
+	case string(text) == errRequestTooLarge.Error():
+		return errRequestTooLarge
+	default:
+		return disarmed(errors.New(string(text)))
+	}
 }
 
-// unrunnable is checked before any step runs, so that a missing function spends no request ID.
+// unrunnable is checked before any step runs, so that missing code spends no request ID.
+// It does not use inStep, whose words clients take for those of a stored outcome.
 func (t *txn) unrunnable() error {
+	if t.lacksSource {
+		return ErrNoScript
+	}
 	if i := slices.IndexFunc(t.steps, func(s step) bool { return s.unrunnable() != nil }); i >= 0 {
-		return inStep(i+1, t.steps[i].unrunnable())
+		return fmt.Errorf("%w (step %d)", t.steps[i].unrunnable(), i+1)
 	}
 	return nil
 }

@@ -32,7 +32,8 @@ import (
 //	                              owner(8)              that of a later one, by another hash tag: see claim.go
 //	                              owner(8) count(4)     that of a further one, by another tenant of that tag
 //	                              's' one of those      the key patterns of the tenant whose receipt that is: see scope.go
-//	't' UUIDv7(16) slot(2)        the same four
+//	                              'a' digest(8)         a pointer to the receipt that has turned those steps away: see borrowed.go
+//	't' UUIDv7(16) slot(2)        the same five
 //	'c' 'c'                       (empty)               a stamp(8), and the kv key that the recount has got to (E5)
 //	'c' 'e'                       a kv key and an item  how much of it pending transfers have taken
 //	                              0 hash(16) part(1)    the serial of a pending part of a transfer with payees (T9)

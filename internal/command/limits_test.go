@@ -91,7 +91,7 @@ func TestListingARequestIDCountsTowardTheLimit(t *testing.T) {
 		words[1] = keys[0]
 		return d.do(words...)
 	}
-	if r := txn(append([]string{"DEL"}, keys...)); r.text != errWritesTooMuch.Error() || len(d.effects) > 0 {
+	if r := txn(append([]string{"DEL"}, keys...)); r.text != OfAttempt(errWritesTooMuch).Error() || len(d.effects) > 0 {
 		t.Errorf("it replies %v, with %d bytes of effects", r, len(d.effects))
 	}
 	grow := func(key string) []string { return []string{"SETRANGE", key, "1000000", "x"} }

@@ -162,9 +162,9 @@ func TestATradeThatCouldNotEndDoesNotStart(t *testing.T) {
 	d := newDB(t)
 	d.format = format.Nine - 1
 	for _, steps := range []string{"4 GIVE {a}c {c}c 1", "3 SPEND {a}c 1", "4 HSPEND {b}h f 1", "5 HMOVE {b}h {a}h f v", "6 HGIVE {b}h {a}h f 1 PRUNE"} {
-		d.want(start+steps, said(errNeedsNine))
+		d.want(start+steps, said(OfAttempt(errNeedsNine)))
 	}
-	d.want("TXN {a} id 3 SPEND {a}c 1", said(errNeedsNine), "OUTCOME {a} id", "nil($-1)")
+	d.want("TXN {a} id 3 SPEND {a}c 1", said(OfAttempt(errNeedsNine)), "OUTCOME {a} id", "nil($-1)")
 }
 
 func TestAPayeeIsCheckedAsTheAwayHalfIs(t *testing.T) {

@@ -26,7 +26,7 @@ import (
 //
 // The outcome is each step's packed result, or else one error, or a transfer's status. The marks are those of its owners:
 // see claim.go. A release of format 8 reads all but the last three forms. It wrote marks only for the tags in a TXN's steps,
-// and a TXN that had none as its digest and outcome.
+// and a TXN that had none as its digest and outcome. A TXN with a script has two more marks: see fingerprint.go.
 type receipt []byte
 
 // None of these is a resultKind.
@@ -49,9 +49,16 @@ const digestLen = 16
 func (t *txn) startReceipt(out []byte, state kv.Reader) []byte {
 	out = append(out, t.digest[:]...)
 	out = binary.AppendUvarint(append(out, receiptTagged), erasures(state))
-	out = binary.AppendUvarint(out, uint64(len(t.owners)))
+	marks, noted := len(t.owners), t.hasScript()
+	if noted {
+		marks += scriptNoteSize / markSize
+	}
+	out = binary.AppendUvarint(out, uint64(marks))
 	for _, owner := range t.owners {
 		out = binary.BigEndian.AppendUint64(out, uint64(owner))
+	}
+	if noted {
+		out = appendScriptNote(out, t.fingerprint, false)
 	}
 	return out
 }
@@ -106,7 +113,7 @@ func (r receipt) marks() []byte {
 func (r receipt) owners() iter.Seq[mark] {
 	return func(yield func(mark) bool) {
 		for packed := range slices.Chunk(r.marks(), markSize) {
-			if !yield(mark(binary.BigEndian.Uint64(packed))) {
+			if !yield(markAt(packed)) {
 				return
 			}
 		}
@@ -135,7 +142,14 @@ func (r receipt) first() result {
 	return first
 }
 
+// parts returns only the owners' marks.
 func (r receipt) parts() (erasures uint64, marks, outcome []byte) {
+	erasures, marks, outcome = r.storedParts()
+	marks, _ = cutScriptNote(marks)
+	return erasures, marks, outcome
+}
+
+func (r receipt) storedParts() (erasures uint64, marks, outcome []byte) {
 	rest := r[digestLen:]
 	if !r.isTagged() {
 		return 0, nil, rest
@@ -183,7 +197,7 @@ func (r receipt) reply() result {
 // digestSteps runs in Parse, to keep the hashing out of the chain's critical
 // section. What it hashes is part of the disk format: were it to change, a retry
 // across an upgrade would get IDREUSED.
-func (r *Request) digestSteps() {
+func (r *Request) digestSteps(spell func(call) (name string, args [][]byte)) digest {
 	if r.hasher == nil {
 		r.hasher = sha256.New()
 	}
@@ -192,7 +206,7 @@ func (r *Request) digestSteps() {
 	end := len(r.arena)
 	for i := range r.txn.steps {
 		s := &r.txn.steps[i]
-		name, args := s.asSent()
+		name, args := spell(s.call)
 		r.arena = append(append(r.arena, s.require.op...), ' ')
 		r.arena = append(append(r.arena, name...), ' ')
 		r.arena = binary.AppendUvarint(r.arena, uint64(len(s.require.operand)))
@@ -208,7 +222,7 @@ func (r *Request) digestSteps() {
 		r.arena = r.arena[:end]
 	}
 	r.arena = r.hasher.Sum(r.arena)
-	r.txn.digest = digest(r.arena[end:])
+	return digest(r.arena[end:])
 }
 
 func appendReceiptKey(out []byte, slot view.Slot, id []byte) []byte {

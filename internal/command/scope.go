@@ -14,7 +14,11 @@ import (
 // So a tenant's receipt has a scope: the key patterns that its user had (W10). Another user finds the ID used only if its request names a key
 // which the scope may write. That goes by keys, so it outlasts a new user name or new rules. The same steps are always a repeat.
 
-var errOthersID = errors.New("NOPERM No permissions to access a key: this request ID has been used by a user with other keys, so its outcome is not shown")
+var (
+	errOthersID = OfAttempt(errors.New("NOPERM No permissions to access a key: this request ID has been used by a user with other keys, so its outcome is not shown"))
+	// errHiddenRepeat has the one word that means "perhaps applied, and a retry will not tell".
+	errHiddenRepeat = errors.New("IDEXPIRED this request has run before, and may have been applied; its script may have used keys that this user may not read, so its outcome is not shown")
+)
 
 // scopeField holds the scope of the receipt in another field.
 func scopeField(field []byte) []byte { return append([]byte{'s'}, field...) }

@@ -150,6 +150,7 @@ func (h *scriptHost) admit(key []byte) error {
 	case tag == nil || !h.tags[string(tag)]:
 		return errUndeclaredKey
 	default:
+		h.x.usedUndeclared = true
 		h.x.checkUndeclared(key)
 	}
 	return nil
@@ -186,6 +187,8 @@ type scripting struct {
 	scriptSteps int
 	stepsHeard  int  // by Spend
 	scriptAdds  bool // one has run a command that a nearly full disk refuses
+	// usedUndeclared says that one of the present TXN has used a key that is not in its KEYS.
+	usedUndeclared bool
 	// undeclared has the keys that checkUndeclared has stopped at, and metDue says that it has stopped this try.
 	undeclared [][]byte
 	metDue     bool

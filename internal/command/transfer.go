@@ -58,7 +58,7 @@ func (x *execution) take(t *transfer) result {
 	}
 	stored, known := u.receipt, u.receipt != nil
 	if !known && (x.turn.Format < t.needsFormat() || x.cannotKeepScope()) {
-		return failure(errNeedsNine)
+		return failure(OfAttempt(errNeedsNine))
 	} else if !known {
 		outcome := x.runHalf(func() error { return x.explained(t, waitIfHeld(x.takeAtHome(t))) }, outcomePending)
 		if outcome.is(failure(ErrInEscrow)) { // That passes, so it must not spend the ID.
@@ -74,6 +74,9 @@ func (x *execution) take(t *transfer) result {
 		return failure(errOthersID)
 	} else if stored.digest() != t.digest {
 		return failure(stored.reused())
+	}
+	if known {
+		x.spendAtHome(t, u)
 	}
 	outcome := stored.sinceErasures(x.state).first()
 	if !outcome.is(outcomePending) {

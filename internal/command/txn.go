@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -66,7 +67,8 @@ func (r *Request) parseTxn(args [][]byte) error {
 		r.txn.steps, words = append(r.txn.steps, step), rest
 	}
 	r.body = &r.txn
-	r.digestSteps()
+	r.txn.digest = r.digestSteps(call.asSent)
+	r.fingerprintSteps()
 	if err := r.txn.findTags(); err != nil {
 		return err
 	}
@@ -131,31 +133,44 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 	}
 	seen := u.receipt != nil
 	if !seen && x.cannotKeepScope() {
-		return AppendError(out, errNeedsNine.Error())
-	} else if seen && x.hides(t.receiptKey, u) && (!u.isOf(&t.claim) || t.hasScript()) { // Other steps tell only of the keys that they name.
-		return AppendError(out, errOthersID.Error())
+		return AppendError(out, OfAttempt(errNeedsNine).Error())
 	}
 	if !seen {
 		if err := t.unrunnable(); err != nil {
-			return AppendError(out, err.Error())
+			return AppendError(out, OfAttempt(err).Error())
 		}
 		x.protocol = p
 		u.receipt = x.runSteps(t, t.keepingSize(u)+t.listingSize()+x.scopeSize(&t.claim))
 		// A transfer passes, and so does an old format, so they must not spend the ID. And with too many tags, not even a refusal can be listed.
-		if x.err == ErrTransferPending || x.err == errNeedsNine || u.receipt == nil {
+		if x.err == ErrTransferPending {
 			return AppendError(out, x.err.Error())
+		} else if x.err == errNeedsNine || u.receipt == nil {
+			return AppendError(out, OfAttempt(x.err).Error())
 		}
 		x.keep(t.receiptKey, u)
 		x.keepScope(t.receiptKey, u, x.user.Keys())
 		x.noteSpelling(t.receiptKey, t.id)
 		x.listReceipt(t)
-	} else if err := u.receipt.erased(x.state); err != nil {
+	} else if err := x.inPlaceOfReply(t, u); err != nil {
 		return AppendError(out, err.Error())
 	}
-	if !u.isOf(&t.claim) {
-		return AppendError(out, u.receipt.reused().Error())
-	}
 	return x.shown(t, u.receipt.reply()).encode(out, p)
+}
+
+// inPlaceOfReply returns the error for a TXN whose ID has been used, unless it is to get the stored reply.
+func (x *execution) inPlaceOfReply(t *txn, u use) error {
+	same, erased := u.isOf(&t.claim), u.receipt.erased(x.state)
+	switch hidden := x.hides(t.receiptKey, u); {
+	case t.lacksSource && !same && erased == nil: // Only the source can tell, since a receipt may have no fingerprint.
+		return OfAttempt(ErrNoScript)
+	case hidden && same && t.hasScript() && !u.receipt.keptToItsKeys(): // Other steps tell only of the keys that they name.
+		return errHiddenRepeat
+	case hidden && !same:
+		return errOthersID
+	case same:
+		return erased
+	}
+	return cmp.Or(x.turnAway(t, u), erased, u.receipt.reused())
 }
 
 // runSteps leaves the effects of all the steps in the draft, or of none. It leaves room for the rows that list
@@ -169,6 +184,7 @@ func (x *execution) runSteps(t *txn, listing int) receipt {
 		return nil
 	}
 	x.writeLimit -= listing
+	x.usedUndeclared = false
 	for i := range t.steps {
 		if err := x.runStep(i+1, &t.steps[i]); err != nil {
 			x.rollBack(before)
@@ -177,6 +193,9 @@ func (x *execution) runSteps(t *txn, listing int) receipt {
 		}
 	}
 	x.writeLimit += listing
+	if x.usedUndeclared {
+		copy(x.outcome[start-scriptNoteSize:], appendScriptNote(nil, t.fingerprint, true))
+	}
 	return x.outcome
 }
 

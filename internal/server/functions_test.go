@@ -18,7 +18,7 @@ func loadCounters(root *client) *client {
 func TestAFunctionInATxnRunsAtMostOnce(t *testing.T) {
 	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
 		const txn = "TXN {b} id 2 INCR {b}n 5 FCALL add 1 {b} 5"
-		root := as("root").send(txn, "EXISTS {b}n").want("-ERR Function not found (TXN step 2)", ":0")
+		root := as("root").send(txn, "EXISTS {b}n").want("-ERR Function not found (step 2)"+attemptOnly, ":0")
 		loadCounters(root).send(txn, txn, "FCALL txn 1"+txn[3:]).want("*2 :1 :5", "*2 :1 :5", "*2 :1 :5")
 		root.send(txn+"0", "FCALL fail 1 {b}", "GET {b}").want("-IDREUSED...", "-ERR user_script:4: late...", "$1 5")
 		root.send("FCALL calls 0", "FCALL_RO calls 1 {b}", "FCALL calls 0").want(":1", ":1", ":1")
@@ -42,7 +42,7 @@ func TestATenantCanCallFunctionsButNotChangeOrReadThem(t *testing.T) {
 		t1.send("FCALL add 1 t1:{b} 2", "FCALL add 1 t2:{b} 2", "FCALL add 1 t1:{b} 2 t2:{b}").want(":2", noKey, "-ERR ACL failure in script...")
 		t1.send(wire("PICKET.FCALL", "add", "1", "t1:{b}", "2", counterLibrary)).want("-NOPERM...")
 		as("viewer").send("FCALL calls 0", "FCALL add 1 k 1", "FCALL_RO add 1 k 1").want(":1", "-NOPERM...", "-ERR Can not execute a script with write flag...")
-		as("shop").send("TXN k id 5 FCALL add 1 k 1").want(noCommand("shop", "fcall"))
+		as("shop").send("TXN k id 5 FCALL add 1 k 1").want(noCommand("shop", "fcall") + attemptOnly)
 	})
 }
 

@@ -175,7 +175,7 @@ func TestAWaitingErasureIsTriedOnlyAFewTimes(t *testing.T) {
 
 func TestAnErasureIsNotQueuedAsATxnsStep(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
-		c.connect("a").send("MULTI", "TXN {b} id 2 TAGERASE {b}", "EXEC").want("+OK", "-ERR Command not allowed inside a transaction", "-EXECABORT...")
+		c.connect("a").send("MULTI", "TXN {b} id 2 TAGERASE {b}", "EXEC").want("+OK", "-ERR Command not allowed inside a transaction"+attemptOnly, "-EXECABORT...")
 		c.connect("a").send("PICKET.EXEC 0 6 TXN {b} id 2 TAGERASE {b}").want("-ERR Command not allowed inside a transaction")
 	})
 }

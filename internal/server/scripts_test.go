@@ -19,7 +19,7 @@ func TestScripts(t *testing.T) {
 		client.send("EVALSHA "+sha+" 1 b 1", step, "SCRIPT EXISTS "+sha).want("-NOSCRIPT...", "-NOSCRIPT...", "*1 :0")
 		client.send("MULTI", "INCR b", "EVALSHA "+sha+" 1 b 1", "EXEC").want("+OK", "+QUEUED", "-NOSCRIPT...", "-EXECABORT...")
 		client.send(wire("EVAL", add, "1", "b", "1"), "EVALSHA "+sha+" 1 b 1", step, "GET b").want(":1", ":2", "*1 :12", "$2 12")
-		client.send("SCRIPT FLUSH", step).want("+OK", "-NOSCRIPT...")
+		client.send("SCRIPT FLUSH", "EVALSHA "+sha+" 1 b 1", step+"0", step).want("+OK", "-NOSCRIPT...", "-NOSCRIPT...", "*1 :12")
 		client.send(wire("TXN", "b", "id", "5", "EVAL", add, "1", "b", "10"), "SCRIPT FLUSH").want("*1 :12", "+OK")
 		client.send(wire("SCRIPT", "LOAD", add), "SCRIPT LOAD (").want("$40 "+sha, "-ERR Error compiling script...")
 		client.send("MULTI", "EVALSHA "+sha+" 1 b 1", "PING", step, "EXEC").want("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "*3 :13 +PONG *1 :12")

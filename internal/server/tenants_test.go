@@ -65,7 +65,7 @@ func TestRulesHoldOnEveryPath(t *testing.T) {
 		} {
 			t2.send("GET t2:{b}", request, "GET t2:{b}").want("$1 1", noKey, "$1 1")
 		}
-		t2.send("DEL t2:{b}", "TXN t2:{b} id 2 DEL t2:{b}", "CLIENT ID").want(noCommand("t2", "del"), noCommand("t2", "del"), noCommand("t2", "client|id"))
+		t2.send("DEL t2:{b}", "TXN t2:{b} id 2 DEL t2:{b}", "CLIENT ID").want(noCommand("t2", "del"), noCommand("t2", "del")+attemptOnly, noCommand("t2", "client|id"))
 		t2.send("PICKET.EXEC 0 2 GET t1:{b}", "PICKET.WATCH t1:{b}", "SCRIPT FLUSH").want("-NOPERM...", "-NOPERM...", "-NOPERM...")
 		t2.send(wire("\x1froot", "GET", "t1:{b}"), "TRANSFER t2:{b} id @root 4 GIVE t2:{b} t2:{a} 1").want("-ERR unknown...", "-ERR expected a word count...")
 		t2.send("MULTI", "INCR t2:{b}", "INCR t1:{b}", "EXEC").want("+OK", "+QUEUED", noKey, "-EXECABORT...")
@@ -75,7 +75,7 @@ func TestRulesHoldOnEveryPath(t *testing.T) {
 		t2.send(steal, "TXN t2:{b} steal 4 "+steal, "MULTI", steal, "EXEC").want(failure, failure, "+OK", "+QUEUED", "*1 "+failure)
 		t2.send("EVAL return(redis.call([[del]],KEYS[1])) 1 t2:{b}").want("-ERR ACL failure in script: User t2 has no permissions to run the 'del' command...")
 		bySHA := "EVALSHA " + t2.send("SCRIPT LOAD return(1)").reply()[len("$40 "):] + " 1 t2:{b}"
-		t2.send(bySHA, "TXN t2:{b} sha 4 "+bySHA).want(noCommand("t2", "evalsha"), noCommand("t2", "evalsha"))
+		t2.send(bySHA, "TXN t2:{b} sha 4 "+bySHA).want(noCommand("t2", "evalsha"), noCommand("t2", "evalsha")+attemptOnly)
 		root.send("MGET t1:{b} t2:{b}").want("*2 $1 7 $1 1")
 	})
 }
@@ -114,7 +114,7 @@ func TestTenantsThatShareATagHaveTheirOwnRequestIDs(t *testing.T) {
 		const old, peek = "TXN t1:{b} old 2 INCR t1:{b}", "TXN t2:{b} peek 4 EVAL return(redis.call([[get]],[[t1:{b}]])) 1 t2:{b}"
 		root.send(old, peek).want("*1 :6", "*1 $1 6")
 		t1.send(old, "TXN t1:{b} old 2 DECR t1:{b}").want("*1 :6", noKey)
-		t2.send(peek, "OUTCOME t2:{b} old").want(noKey, noKey)
+		t2.send(peek, "OUTCOME t2:{b} old").want("-IDEXPIRED this request has run before, and may have been applied...", noKey)
 
 		root.send("TAGERASE {b}", third).want("*2 :3 :0", "-IDERASED applied...")
 		t1.send(first).want("-IDERASED applied...")
@@ -126,7 +126,7 @@ func TestAShopWritesOnlyUnderRequestIDs(t *testing.T) {
 	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
 		shop := as("shop").send("TXN b id 5 REQUIRE GE 0 GET b 2 INCR b", "INCR b").want("*2 +OK :1", noCommand("shop", "incr"))
 		for _, step := range []string{"2 unlink b", "2 tagerase {b}", "2 get b", "3 eval return 0"} {
-			shop.send("TXN b other " + step).want(noCommand("shop", strings.Fields(step)[1]))
+			shop.send("TXN b other " + step).want(noCommand("shop", strings.Fields(step)[1]) + attemptOnly)
 		}
 	})
 }
@@ -175,7 +175,7 @@ func TestRulesCoverEveryCommand(t *testing.T) {
 				t.Errorf("+@all does not allow %s: %s", request, reply)
 			}
 			onKeys := slices.ContainsFunc(command.Table(), func(info command.Info) bool { return info.Name == name })
-			if reply := ask("keyless", request); onKeys && reply+"..." != noKey {
+			if reply := ask("keyless", request); onKeys && strings.TrimSuffix(reply, attemptOnly)+"..." != noKey {
 				t.Errorf("a user with no keys sent %s, and got %s", request, reply)
 			}
 		}

@@ -1,0 +1,70 @@
+package command
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/script"
+)
+
+func TestATransferThatIsRepeatedFromItsOtherSideSpendsItsIDThere(t *testing.T) {
+	for _, before := range [][]string{nil, {"TXN {c} ID 2 INCR {c}w", "*[:1]"}} {
+		forBothKindsOfID(t, func(d *db, want func(...string)) {
+			want(before...)
+			want("SET {a}w 100", "+OK", "TRANSFER {a} ID NOWAIT 4 GIVE {a}w {b}w 10", "+PENDING",
+				"TRANSFER {b} ID NOWAIT 4 GIVE {a}w {b}w 10", "+PENDING")
+			if len(requestsIn(d.effects)) > 0 {
+				t.Error("the feed shows the repeat")
+			}
+			want("OUTCOME {b} ID", "+PENDING")
+			d.finish(LastSerial(d.state))
+			want("OUTCOME {b} ID", "+DONE", "TRANSFER {b} ID 4 GIVE {a}w {b}w 11", said(errReusedApplied), "GET {a}w", `"90"`,
+				"TRANSFER {b} ID 4 GIVE {a}w {b}w 10", "+DONE")
+			if len(d.effects) > 0 {
+				t.Error("each repeat stores a row")
+			}
+		})
+	}
+}
+
+func TestStepsThatTheirRoutingKeyHasTurnedAwayNeverRun(t *testing.T) {
+	for _, before := range [][]string{nil, {"TXN {c} ID 2 INCR {c}w", "*[:1]"}} {
+		forBothKindsOfID(t, func(d *db, want func(...string)) {
+			want(before...)
+			want("TXN {a} ID 3 INCRBY {a}w x", said(inStep(1, errNotInteger)))
+			refused := said(errReusedRefused)
+			want("TXN {a} ID 2 INCR {b}w", refused, "TXN {b} ID 2 INCR {b}w", refused, "TXN {a} ID 2 INCR {b}w", refused)
+			if len(d.effects) > 0 {
+				t.Error("each repeat stores a row")
+			}
+			want("OUTCOME {b} ID", "nil($-1)", "TXN {b} ID 3 INCRBY {b}w 7", "*[:7]") // The other player still has the ID.
+		})
+	}
+}
+
+func TestARefusalThatFormat8CannotStoreIsNotFinal(t *testing.T) {
+	forBothKindsOfID(t, func(d *db, want func(...string)) {
+		d.format = format.Nine - 1
+		want("TXN {a} ID 3 INCRBY {a}w x", said(inStep(1, errNotInteger)), "TXN {a} ID 2 INCR {b}w", said(errSlotHasID))
+	})
+	if text := errSlotHasID.Error(); strings.HasPrefix(text, "IDREUSED") || !strings.HasSuffix(text, "(this attempt only)") {
+		t.Errorf("this passes for final: %s", text)
+	}
+}
+
+func TestAnErasureLeavesNoFingerprintOfAScript(t *testing.T) {
+	for _, id := range []string{"order-1", timedID} {
+		left := func(secret string) kv.Batch {
+			d := newDB(t)
+			d.want("TXN {t} "+id+" 5 EVAL return(1) 1 {t} "+secret, "*[:1]", "TAGERASE {t}", "*[:0 :0]",
+				"TXN {t} "+id+" 5 EVALSHA "+script.SHA([]byte("return(1)"))+" 1 {t} "+secret, said(errErasedApplied))
+			return new(Redactor).Redact(d.state.Dump())
+		}
+		if !bytes.Equal(left("Ann"), left("Bob")) {
+			t.Error("what is left depends on the steps")
+		}
+	}
+}
