@@ -121,7 +121,7 @@ func (n *scriptedNode) answer(words []string) (answer string) {
 			answer += fmt.Sprintf("\r\n*2\r\n+127.0.0.1\r\n:%d", m.Addr().(*net.TCPAddr).Port+min(i, 1))
 		}
 		return answer
-	case "TXN", "GET", "TAGEXPORT", "TRANSFER":
+	case "TXN", "GET", "TAGEXPORT", "TRANSFER", "FUNCTION":
 		time.Sleep(n.answerTakes)
 		n.mu.Lock()
 		defer n.mu.Unlock()

@@ -69,3 +69,22 @@ func TestAReadOnlyUsersQueuedCallIsJudgedAsExecBindsIt(t *testing.T) {
 		reading.send("EXEC").want("*1 :1")
 	})
 }
+
+func TestALoadWithATicketUndoesNoLaterEdit(t *testing.T) {
+	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
+		root := as("root")
+		load := func(name, price string) string {
+			ticket := root.send("FUNCTION LOAD TICKET").reply()[1:]
+			return wire("FUNCTION", "LOAD", "TICKET", ticket, "#!lua name="+name+"\nredis.register_function('"+name+"', function() return "+price+" end)")
+		}
+		first := load("shop", "100")
+		root.send(first, first).want("$4 shop", "$4 shop")
+		second := load("shop", "200")
+		root.send(load("other", "1"), second, first, "FCALL shop 0").want("$5 other", "$4 shop", "-STALE...", ":200")
+
+		delayed := load("shop", "300")
+		root.send(load("shop", "200"), delayed, "FCALL shop 0").want("$4 shop", "-STALE...", ":200")
+		root.send("FUNCTION DELETE shop", second, "FUNCTION FLUSH", first).want("+OK", "-STALE...", "+OK", "-STALE...")
+		root.send("FUNCTION LOAD TICKET x y", "FUNCTION LOAD TICKET y").want("-ERR value is not an integer...", "-ERR Unknown option...")
+	})
+}

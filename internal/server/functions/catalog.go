@@ -126,6 +126,11 @@ func (c *Catalog) load(library script.Library, replace, answered bool) (*Catalog
 			return c, nil
 		}
 	}
+	return c.with(library)
+}
+
+// with returns the next catalog, which has the library in place of any of its name.
+func (c *Catalog) with(library script.Library) (*Catalog, error) {
 	next, taken := c.without(library.Name), map[string]bool{"txn": true}
 	for _, other := range next.Libraries {
 		for _, f := range other.Functions {

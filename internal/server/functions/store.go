@@ -150,7 +150,7 @@ func (s *Store) Delete(name string) error {
 
 // Flush is FUNCTION FLUSH.
 func (s *Store) Flush() error {
-	_, err := s.edit(func(c *Catalog) (*Catalog, error) { return c.flush(), nil })
+	_, err := s.edit("", func(c *Catalog) (*Catalog, error) { return c.flush(), nil })
 	return err
 }
 
@@ -158,7 +158,7 @@ func (s *Store) editLibrary(name string, change func(c *Catalog, answered bool) 
 	s.mu.Lock()
 	answered := s.answered[name]
 	s.mu.Unlock()
-	edited, err := s.edit(func(c *Catalog) (*Catalog, error) { return change(c, c.lastEdit(name) == answered) })
+	edited, err := s.edit(name, func(c *Catalog) (*Catalog, error) { return change(c, c.lastEdit(name) == answered) })
 	if err != nil {
 		return err
 	}
@@ -172,8 +172,9 @@ func (s *Store) editLibrary(name string, change func(c *Catalog, answered bool) 
 }
 
 // edit stores what change makes of the catalog, and returns it once no node has a lease on an older one.
-func (s *Store) edit(change func(*Catalog) (*Catalog, error)) (*Catalog, error) {
-	edited, err := s.commit(change)
+// It takes the name of the library that changes, or none for all.
+func (s *Store) edit(name string, change func(*Catalog) (*Catalog, error)) (*Catalog, error) {
+	edited, err := s.commit(name, change)
 	if err != nil || edited.Settled {
 		return edited, err
 	}
@@ -181,7 +182,7 @@ func (s *Store) edit(change func(*Catalog) (*Catalog, error)) (*Catalog, error) 
 		return nil, errInDoubt
 	}
 	// The mark only spares the other masters the same wait, so it may fail.
-	s.commit(func(c *Catalog) (*Catalog, error) {
+	s.commit(name, func(c *Catalog) (*Catalog, error) {
 		if c.Settled || c.Edits != edited.Edits {
 			return c, nil
 		}
@@ -193,12 +194,21 @@ func (s *Store) edit(change func(*Catalog) (*Catalog, error)) (*Catalog, error) 
 }
 
 // commit starts over if another edit comes between its read and its write. A change that finds nothing to do returns its argument.
-func (s *Store) commit(change func(*Catalog) (*Catalog, error)) (*Catalog, error) {
+// After a write in doubt, it does not write over a later edit of the library, which may have replaced that very write.
+func (s *Store) commit(name string, change func(*Catalog) (*Catalog, error)) (*Catalog, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, s.home.Patience())
 	defer cancel()
-	inDoubt := false
+	inDoubt, base := false, uint64(0)
+	changeOnce := func(c *Catalog) (*Catalog, error) {
+		edited, err := change(c)
+		if inDoubt && edited != c && !c.untouchedSince(base, name) {
+			return nil, errStale
+		}
+		base = c.Edits
+		return edited, err
+	}
 	for {
-		edited, err := s.tryCommit(ctx, change)
+		edited, err := s.tryCommit(ctx, changeOnce)
 		switch {
 		case edited != nil:
 			return edited, nil

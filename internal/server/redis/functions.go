@@ -3,6 +3,7 @@ package redis
 import (
 	"bytes"
 	"fmt"
+	"strconv"
 
 	"github.com/tallow-arcade/picket/internal/acl"
 	"github.com/tallow-arcade/picket/internal/auth"
@@ -38,6 +39,12 @@ func (s *Session) PermitSubmitted(request *command.Request) error {
 
 func (s *Session) functionLoad(args [][]byte) (any, error) {
 	options, source := args[:len(args)-1], args[len(args)-1]
+	if len(args) == 1 && command.Is(args[0], "ticket") {
+		ticket, err := s.node.Functions.Ticket()
+		return int64(ticket), err
+	} else if len(options) == 2 && command.Is(options[0], "ticket") {
+		return s.functionLoadOnce(options[1], source)
+	}
 	for _, option := range options {
 		if !command.Is(option, "replace") {
 			return nil, fmt.Errorf("ERR Unknown option given: %.128s", option)
@@ -48,6 +55,18 @@ func (s *Session) functionLoad(args [][]byte) (any, error) {
 		return nil, err
 	}
 	return library.Name, s.node.Functions.Load(library, len(options) > 0)
+}
+
+func (s *Session) functionLoadOnce(word, source []byte) (any, error) {
+	ticket, err := strconv.ParseUint(string(word), 10, 64)
+	if err != nil {
+		return nil, errNotInteger
+	}
+	library, err := script.ReadLibrary(source)
+	if err != nil {
+		return nil, err
+	}
+	return library.Name, s.node.Functions.LoadOnce(library, ticket)
 }
 
 func (s *Session) functionDelete(args [][]byte) (any, error) {
