@@ -121,7 +121,50 @@ Rejected:
 
 `WATCH` was rejected (reasoned): it takes a connection for each key under way, and a second read for each part. A script step needs format 9, and more rights.
 
-**What is still open.**
+Both of the cases that stayed open then are [mended](bugs/import_follow_undoes_a_write.md).
 
-- `REQUIRE` cannot read a field's deadline. A client's change to that alone is lost, if it falls between the read and a TXN that writes the same field.
-- If the feed is off, or no longer has a deletion, that deletion still passes for an expiry once its deadline has come.
+## Evidence in place of silence
+
+**Problem.** Testing of `07516e4a` gave some twenty more cases (`bugs/movein_*`). The worst deleted every wallet. Each came from a guess that held if
+nothing was seen: the same address meant the same data, a listed replica was loyal, an unchanged key had no writer, and a missing key had consented.
+
+| Option (reasoned; only the last was built) | For | Against |
+|---|---|---|
+| Two marks that the operator writes through the clients' address, one before and one after the move | Least code. The second also proves which master the clients use | Every released procedure stops working. A mark survives a restart from an old file and a split, and can be evicted. A cluster needs one for each master, and slots move |
+| The import plants the first mark | No new step | It needs the right to write, changes Redis, can itself evict a key, and has the same holes |
+| Stop before a mass deletion | Simple | Any threshold loses the wallets below it, and overwrites are not deletions |
+| An era in each key's record, so that only its own source may change it | It carries on with the other keys | A stranger's keys get mixed into the ledger, and the refusal comes only after a whole pass |
+| **Ask Redis for the facts that it keeps already** | Read-only rights and the released steps still do | More code than two marks, and it trusts `INFO` |
+
+| Question | Evidence | Without it |
+|---|---|---|
+| Is it the same source? | Each master is the same process, or was promoted from its stream at or past the last offset seen, with no eviction. Failing that, every brought key is there unchanged | Stop before any write. `--same-source` takes an ID of that very process, so a flag left in a script covers no later loss |
+| Has the key gone? | The process, role and count of evictions are checked *after* the read | An error, never an absence |
+| Is anybody writing? | The calls of write commands in `INFO commandstats` stand still | `following`; a plain import fails |
+| Is it the only master? | Each server that has had the data says so itself, or has just acknowledged to its master | Wait, or `incomplete` |
+| Is a replica whole? | It has reached the offset that its master gives | Refuse |
+| Will this reply evict? | Four times `MEMORY USAGE` fits in the free memory | Ask for less, or refuse |
+| Is Picket's key the source's? | It is read and compared | Exit code 3 |
+| Did it run out in Picket? | The feed has been heard whole since the key was compared | List it |
+
+`rdb_changes_since_last_save` was rejected as the count of writes, since each save resets it. The guess from keys remains only for `--other-writers`.
+
+**Wrong guesses.** I took a shared replication ID for proof, as the old code did; a Redis that was split off has one too, so the offset must be compared.
+I expected the check of the process on each page to guard deletions already, but a key that `TYPE` had called absent kept that answer when the check failed.
+
+**A reversal.** Doubting the copies from before the first run was rejected above, since it would stop most masters. It is now doubted until a key is seen to change,
+which a live shop shows at once. An idle master whose replica has left gives the same replies whether the clients stayed or went, so there the user is asked.
+That includes the first move of `movein_second_redis_deletes_the_first`.
+
+One run each, with 100,000 small strings and three nodes on four shared cores: 3.5 s from a source that never evicts, 4.2 s from one that may, and 4.1 s to
+compare them all in a second run.
+
+**Still open.**
+
+- [An idle writer that keeps its rights](bugs/movein_k14_safe_beside_idle_writer.md).
+- A copy that has left no trace: one started from the master's files, or a replica that came and went unseen before a restart that kept no backlog.
+- A cluster's replica that has taken over where neither a master nor the import can reach it.
+- An heir may lack the writes since the last look, which is about a second, or five amid a pass. Picket then loses them with Redis.
+- A reply's size is an estimate from 64 members. If it is far too low, Redis may still evict; the import then fails, and deletes nothing.
+- A plain import from another Picket does not notice writes during its run.
+- On Valkey 9.1, a `BITFIELD` that fails by overflow is reported to make a key of zeros without naming it. That was not attempted.

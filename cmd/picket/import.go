@@ -29,24 +29,26 @@ type importCommand struct {
 	clientFlags
 	// Follow spares the shop a stop for the whole copy. It is off since it never ends by itself, deletes keys, and copies
 	// more slowly (journal/following-redis.md). Turn it on unless the source's writers can be stopped for the whole import.
-	Follow   bool          `env:"PICKET_IMPORT_FOLLOW" help:"Keep up with a Redis that is being written to, deletions included, until interrupted. Show the lag, and say when it is safe to switch."`
-	QuietFor time.Duration `default:"3s" help:"With --follow, how long the source must have had no write before that is said."`
-	Unused   []string      `name:"unused-replica" placeholder:"HOST:PORT" help:"With --follow, a replica that has left the source, and that you know no client writes to."`
-	Rewrite  []string      `sep:"none" placeholder:"REGEXP=NAME" help:"Rename the keys whose whole name matches, as in 'wallet:([0-9]+)={p:$$1}:wallet'. Give it once for each rule; the first that matches applies."`
-	Dir      string        `env:"PICKET_IMPORT_DIR" type:"path" default:"picket-import" help:"Where to keep the progress, and the list of keys that were left out."`
-	Replace  bool          `help:"Overwrite the keys that Picket has already, in place of leaving them alone."`
-	Parallel int           `default:"4096" help:"Keys to copy at a time."`
+	Follow       bool          `env:"PICKET_IMPORT_FOLLOW" help:"Keep up with a Redis that is being written to, deletions included, until interrupted. Show the lag, and say when it is safe to switch."`
+	QuietFor     time.Duration `default:"3s" help:"With --follow, how long the source must have had no write before that is said."`
+	Unused       []string      `name:"unused-replica" placeholder:"HOST:PORT" help:"With --follow, a replica that has left the source, and that you know no client writes to."`
+	Rewrite      []string      `sep:"none" placeholder:"REGEXP=NAME" help:"Rename the keys whose whole name matches, as in 'wallet:([0-9]+)={p:$$1}:wallet'. Give it once for each rule; the first that matches applies."`
+	Dir          string        `env:"PICKET_IMPORT_DIR" type:"path" default:"picket-import" help:"Where to keep the progress, and the list of keys that were left out."`
+	Replace      bool          `help:"Overwrite the keys that Picket has already, in place of leaving them alone."`
+	SameSource   string        `placeholder:"ID" help:"Take the source for the one that --dir is of, though the import cannot prove that. Its refusal gives the ID. With --follow, Picket then loses what the source has lost."`
+	OtherWriters bool          `help:"The source goes on taking writes to what is not imported, such as another database, so do not go by its count of writes."`
+	Parallel     int           `default:"4096" help:"Keys to copy at a time."`
 }
 
 func (c *importCommand) Help() string {
 	return "It copies strings, hashes, sets, sorted sets and streams, with their deadlines, and changes nothing in Redis. Without --follow, " +
 		"stop writing to Redis first: each key is read once. If this command is interrupted, run it again: it carries on. " +
-		"The exit code is 3 if Redis has keys that cannot be imported."
+		"The exit code is 3 if Redis has keys that cannot be imported, or that Picket has with other contents."
 }
 
 func (c *importCommand) Run(ctx context.Context) (err error) {
 	o := importer.Options{TargetName: strings.Join(c.Addr, ","), Dir: c.Dir, Replace: c.Replace, Parallel: max(c.Parallel, 1),
-		Notice: func(text string) { fmt.Println(text) }}
+		SameSource: c.SameSource, OtherWriters: c.OtherWriters, Notice: func(text string) { fmt.Println(text) }}
 	if o.Rewrite, err = importer.ParseRules(c.Rewrite); err != nil {
 		return err
 	}
@@ -59,6 +61,11 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	access, err := c.options()
+	if err != nil {
+		return err
+	}
+	o.Picket = rueidis.ClientOption{InitAddress: c.Addr, Username: c.User, Password: c.Password, TLSConfig: access.TLS, DialCtxFn: dial.Server}
 	if o.Target, err = c.dial(ctx); err != nil {
 		return err
 	}
@@ -130,13 +137,8 @@ func (c *importCommand) follow(ctx context.Context, o importer.Options) error {
 	if c.QuietFor <= 0 {
 		return errors.New("--quiet-for must be more than 0")
 	}
-	access, err := c.options()
-	if err != nil {
-		return err
-	}
 	last, err := importer.Follow(ctx, importer.FollowOptions{
 		Options:        o,
-		Picket:         rueidis.ClientOption{InitAddress: c.Addr, Username: c.User, Password: c.Password, TLSConfig: access.TLS, DialCtxFn: dial.Server},
 		Quiet:          c.QuietFor,
 		UnusedReplicas: c.Unused,
 		Report:         func(s importer.Status) { fmt.Println(time.Now().Format(time.TimeOnly), s) },
@@ -166,6 +168,7 @@ func describeImport(r *importer.Result) error {
 	}{
 		{r.Vanished, "expired or were deleted before they could be read."},
 		{r.Present, "were in Picket already, and were left as they were. --replace would overwrite them."},
+		{r.Differing, "of those DIFFER from the source's."},
 		{r.Unfit, "cannot be imported."},
 	} {
 		if line.count > 0 {
@@ -178,7 +181,7 @@ func describeImport(r *importer.Result) error {
 	if r.Present+r.Unfit == 0 {
 		return nil
 	}
-	if err := showLeftOut(r.List); err != nil || r.Unfit == 0 {
+	if err := showLeftOut(r.List); err != nil || r.Unfit+r.Differing == 0 {
 		return err
 	}
 	return exitLeftOut

@@ -31,13 +31,15 @@ type job struct {
 	Layout  string `json:"source"`
 	Replace bool   `json:"replace"`
 	Rewrite string `json:"rewrite,omitempty"`
-	// Writes is the source's, with Replace: the keys that have been copied must still be current.
+	// Writes is the source's: the keys that have been copied must still be current.
 	Writes string `json:"writes,omitempty"`
 }
 
 // progress is the checkpoint's file.
 type progress struct {
 	job
+	// Read is what an unfinished import has been reading. It outlasts a start from the beginning.
+	Read *sourceRead `json:"read,omitempty"`
 	// Cursors has each master whose scan has begun. It has ended if its cursor is 0 again.
 	Cursors map[string]uint64 `json:"cursors"`
 	Partial []partial         `json:"partial,omitempty"`
@@ -45,6 +47,11 @@ type progress struct {
 	Unfinished [][]byte `json:"unfinished,omitempty"`
 	ListBytes  int64    `json:"list_bytes"`
 	Counts
+}
+
+type sourceRead struct {
+	Lineage lineage `json:"lineage"`
+	Keys    int64   `json:"keys"`
 }
 
 // partial is a large key of which the target may have a part.
@@ -117,17 +124,17 @@ func (c *checkpoint) load(j job) (resumed bool, err error) {
 	}
 	c.Target = j.Target
 	if resumed = c.job == j && len(c.Cursors)+len(c.Partial) > 0; !resumed {
-		c.progress = progress{job: j, Cursors: map[string]uint64{}, Partial: c.Partial}
+		c.progress = progress{job: j, Read: c.Read, Cursors: map[string]uint64{}, Partial: c.Partial}
 	}
 	return resumed, c.list.Truncate(c.ListBytes)
 }
 
 // startOver has the next run read everything again. The list stays until then.
 func (c *checkpoint) startOver() error {
-	if len(c.Partial) == 0 {
+	if len(c.Partial) == 0 && c.Read == nil {
 		return os.RemoveAll(c.path) // An empty file of lines has made no checkpoint.
 	}
-	c.progress = progress{job: job{Target: c.Target, Cluster: c.Cluster}, Partial: c.Partial}
+	c.progress = progress{job: job{Target: c.Target, Cluster: c.Cluster}, Read: c.Read, Partial: c.Partial}
 	return c.save()
 }
 

@@ -17,6 +17,8 @@ type contents struct {
 	value    string            // of a string
 	members  map[string]member // of a collection, by name
 	bytes    int               // the sum of their sizes
+	// roughDeadline says that it was worked out from the time left, and so differs a little on each read.
+	roughDeadline bool
 	// These are a stream's.
 	lastID    streamID
 	hasGroups bool

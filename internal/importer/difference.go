@@ -71,6 +71,14 @@ func (c *contents) equal(other *contents) bool {
 	return c.kind == other.kind && c.deadline == other.deadline && c.value == other.value && maps.Equal(c.members, other.members)
 }
 
+// alignDeadline replaces a rough deadline with the one that Picket holds, if the two may be the same.
+func (c *contents) alignDeadline(held *contents) {
+	const roughness = 50 // ms
+	if c != nil && held != nil && c.roughDeadline && max(c.deadline-held.deadline, held.deadline-c.deadline) <= roughness {
+		c.deadline = held.deadline
+	}
+}
+
 // difference is what turns the key that Picket holds into the one that is wanted.
 type difference struct {
 	key          string

@@ -27,6 +27,12 @@ func (s *sides) writeAndDie(keys ...*contents) {
 	must(s, err)
 	l, err := openLedger(s.Dir+"/ledger", fmt.Sprintln(j.Cluster, 0, ""))
 	must(s, err)
+	o, err := loadOrigin(s.Dir+"/source.json", s.Source)
+	must(s, err)
+	src, err := o.open(s.Context())
+	must(s, err)
+	defer src.close()
+	must(s, o.accept(s.Context(), src))
 	m := mirror{Options: &s.Options, ledger: l, touches: &touches{own: map[string]bool{}}}
 	for _, c := range keys {
 		must(s, m.write(s.Context(), &chore{name: c.key, from: []string{c.key}}, differenceOf(c.key, nil, c)))

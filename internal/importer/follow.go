@@ -5,14 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/redis/rueidis"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/scratch"
@@ -22,8 +18,6 @@ import (
 // FollowOptions say what to keep up with.
 type FollowOptions struct {
 	Options
-	// Picket reaches the same nodes as Target, to read what they hold.
-	Picket rueidis.ClientOption
 	// Quiet is how long the source must have had no write, for it to be safe to switch.
 	Quiet time.Duration
 	// UnusedReplicas have left the source, and take no client's writes.
@@ -38,6 +32,8 @@ const (
 	// quietPause is for a quiet source, where each round asks every chain of Picket.
 	quietPause = 200 * time.Millisecond
 	retryPause = 500 * time.Millisecond
+	// confirmEvery keeps the record of the source fresh amid a long pass, since an heir is measured against that.
+	confirmEvery = 5 * time.Second
 	// lastLook is how long a follower that is told to stop may take to find out how things stand, beyond Quiet.
 	lastLook = 5 * time.Second
 )
@@ -50,7 +46,7 @@ type follower struct {
 	ledger       *ledger
 	saved        *checkpoint // only for its lock and its list
 	board        *statusBoard
-	picket       *shard // nil after an error
+	picket       *picketReader
 	cluster      string // the Picket that the ledger is of
 	noteStranger func()
 
@@ -67,7 +63,7 @@ func Follow(ctx context.Context, o FollowOptions) (_ Status, err error) {
 	if err != nil {
 		return Status{}, err
 	}
-	f := &follower{FollowOptions: o, cluster: j.Cluster, stop: ctx.Done()}
+	f := &follower{FollowOptions: o, picket: &picketReader{options: o.Picket}, cluster: j.Cluster, stop: ctx.Done()}
 	f.noteStranger = sync.OnceFunc(func() {
 		o.Notice("Picket has some of the source's keys already. If another import brought them, it may also have keys that the source " +
 			"has deleted since. Those cannot be told from Picket's own, and stay.")
@@ -94,7 +90,7 @@ func Follow(ctx context.Context, o FollowOptions) (_ Status, err error) {
 }
 
 func (f *follower) keepFollowing(ctx context.Context) error {
-	defer f.hangUp()
+	defer f.picket.close()
 	for {
 		err := f.followOnce(ctx)
 		if err == nil {
@@ -141,13 +137,23 @@ func (f *follower) followOnce(ctx context.Context) error {
 		return f.unreachable(err)
 	}
 	defer src.close()
+	if !f.takesForSame(src, f.origin.last.Lineage) {
+		f.board.update(func(s *Status) { s.State, s.Compared, s.Total = Comparing, 0, src.keys })
+		if err := f.proveByKeys(ctx, src); err != nil {
+			return err
+		}
+	}
+	if err := f.origin.accept(ctx, src); err != nil {
+		return err
+	}
 	if !f.hasBegun {
 		if err := f.checkNames(ctx, src); err != nil {
 			return err
 		}
 		f.warnOfFunctions(ctx, src)
 		if len(src.otherDatabases) > 0 {
-			f.Notice(fmt.Sprintf("Redis also has keys in %s, which are not followed.", strings.Join(src.otherDatabases, ", ")))
+			f.Notice(fmt.Sprintf("Redis also has keys in %s, which are not followed. If their writers will not stop, give --other-writers.",
+				strings.Join(src.otherDatabases, ", ")))
 		}
 	}
 	// The watch comes before the pass, so that whatever the pass reads too early is heard of.
@@ -161,8 +167,12 @@ func (f *follower) followOnce(ctx context.Context) error {
 			return err
 		}
 	}
+	writes, err := src.countWrites(ctx)
+	if err != nil {
+		return err
+	}
 	f.hasBegun = true
-	s := &stint{follower: f, changes: changes, pass: newPass(src, f.ledger), chores: chores{}, lastWrite: time.Now()}
+	s := &stint{follower: f, changes: changes, pass: newPass(src, f.ledger), chores: chores{}, writes: writes, lastWrite: time.Now()}
 	s.mirror = &mirror{Options: &f.Options, room: newRoom(f.Parallel), ledger: f.ledger, source: src, pass: s.pass.id, noteStranger: f.noteStranger}
 	f.board.update(func(s *Status) { s.State, s.Compared, s.Total = Comparing, 0, src.keys })
 	defer func() {
@@ -188,9 +198,11 @@ type stint struct {
 	feedMissed error
 	// drained is how far the feed's changes have become chores.
 	drained []client.Cursor
+	// writes is the source's last count of them.
+	writes int64
 	// lastWrite is no earlier than the last write that has been heard of.
-	lastWrite                   time.Time
-	lastVerdict, lastIdentified time.Time
+	lastWrite                                               time.Time
+	lastVerdict, lastIdentified, lastCounted, lastConfirmed time.Time
 	// through is when the last round began that left nothing undone. lag is the oldest that has been since the last verdict.
 	through time.Time
 	lag     time.Duration
@@ -222,18 +234,25 @@ func (s *stint) round(ctx context.Context) (over bool, _ error) {
 	err = s.doChores(ctx, s.pass.isOver() && began.Sub(s.lastWrite) >= s.Quiet)
 	if s.mirror.sawWrite.Swap(false) {
 		s.lastWrite = heard
+		delete(s.origin.last.Replicas, earlierReplica)
 	}
 	if isFinal(err) || errors.As(err, new(sourceError)) {
 		return false, err
 	} else if err != nil {
-		s.hangUp()
+		s.picket.drop(s.mirror.picket)
 		s.board.update(func(s *Status) { s.State, s.Trouble = Stalled, err })
 		wait.Sleep(ctx, retryPause)
 		return false, ctx.Err()
 	}
+	if err := s.countWrites(ctx, began); err != nil {
+		return false, err
+	}
 	if !s.pass.isOver() {
 		s.board.update(func(status *Status) { status.State, status.Compared = Comparing, s.pass.scanned })
-		return stopping, nil
+		if time.Since(s.lastConfirmed) >= confirmEvery {
+			err = s.confirm(ctx)
+		}
+		return stopping, err
 	}
 	if s.feedMissed != nil { // The pass has ended first, or its own writes could keep outrunning a short feed.
 		return false, fmt.Errorf("reading Picket's feed: %w", s.feedMissed)
@@ -252,6 +271,27 @@ func (s *stint) round(ctx context.Context) (over bool, _ error) {
 	return over, nil
 }
 
+// countWrites asks the source before any round is taken for quiet, and otherwise now and then.
+func (s *stint) countWrites(ctx context.Context, began time.Time) error {
+	if began.Sub(s.lastWrite) < s.Quiet && time.Since(s.lastCounted) < quietPause {
+		return nil
+	}
+	writes, err := s.mirror.source.countWrites(ctx)
+	if err != nil {
+		return err
+	}
+	s.lastCounted = time.Now()
+	if writes != s.writes && !s.OtherWriters {
+		s.writes, s.lastWrite = writes, s.lastCounted
+	}
+	return nil
+}
+
+func (s *stint) confirm(ctx context.Context) error {
+	s.lastConfirmed = time.Now()
+	return s.origin.confirm(ctx, s.mirror.source)
+}
+
 // judge follows a round that has left nothing undone. Picket then has every write from before the round began,
 // provided that the masters which were listened to are still the source's.
 func (s *stint) judge(ctx context.Context, began time.Time, last bool) error {
@@ -259,16 +299,16 @@ func (s *stint) judge(ctx context.Context, began time.Time, last bool) error {
 	if s.verdict(began) == s.board.status().State && !last && time.Since(s.lastVerdict) < reportEvery {
 		return nil
 	}
-	if err := s.origin.confirm(ctx, s.mirror.source); err != nil {
+	if err := s.confirm(ctx); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.ledger.setCursors(s.drained), s.ledger.sync(), s.ledger.writeList(s.saved.list)); err != nil {
+	if err := cmp.Or(s.ledger.setFeedGap(false), s.ledger.setCursors(s.drained), s.ledger.sync(), s.ledger.writeList(s.saved.list)); err != nil {
 		return Refusal{err}
 	}
 	s.lastVerdict = time.Now()
 	s.board.publish(func(status *Status) {
 		status.State, status.Through, status.Lag, status.LeftOut = s.verdict(began), began, s.lag, s.ledger.leftOut.Load()
-		status.QuietFor, status.Doubted = began.Sub(s.lastWrite), s.origin.doubted
+		status.QuietFor, status.Doubted = began.Sub(s.lastWrite), s.origin.last.doubted
 	})
 	s.lag = 0
 	return nil
@@ -278,30 +318,29 @@ func (s *stint) verdict(began time.Time) State {
 	switch {
 	case began.Sub(s.lastWrite) < s.Quiet:
 		return Following
-	case s.ledger.leftOut.Load() > 0 || len(s.origin.doubted) > 0:
+	case s.ledger.leftOut.Load() > 0 || len(s.origin.last.doubted) > 0:
 		return Incomplete
 	}
 	return Safe
 }
 
 func (s *stint) doChores(ctx context.Context, mayBeSafe bool) error {
-	if s.picket == nil {
-		if err := s.dialPicket(ctx); err != nil {
-			return err
-		}
+	picket, err := s.picket.node(ctx)
+	if err != nil {
+		return err
 	}
+	s.mirror.picket = picket
 	if time.Since(s.lastIdentified) >= reportEvery {
-		if cluster, err := s.picket.askCluster(ctx); err != nil {
+		if cluster, err := picket.askCluster(ctx); err != nil {
 			return err
 		} else if cluster != "" && cluster != s.cluster {
-			return refuse("another Picket cluster now answers at %s; to fill that one, use another --dir", s.picket.addr)
+			return refuse("another Picket cluster now answers at %s; to fill that one, use another --dir", picket.addr)
 		}
 		s.lastIdentified = time.Now()
 	}
 	if err := s.addTouched(ctx, mayBeSafe); err != nil {
 		return err
 	}
-	s.mirror.picket = s.picket
 	return s.mirror.do(ctx, s.chores)
 }
 
@@ -320,7 +359,7 @@ func (s *stint) addTouched(ctx context.Context, upToNow bool) (err error) {
 	s.drained = s.mirror.touches.cursors()
 	names, s.feedMissed = s.mirror.touches.drain()
 	if s.feedMissed != nil {
-		if err := s.ledger.setCursors(nil); err != nil {
+		if err := cmp.Or(s.ledger.setFeedGap(true), s.ledger.setCursors(nil)); err != nil {
 			return Refusal{err}
 		}
 	}
@@ -332,28 +371,4 @@ func (s *stint) addTouched(ctx context.Context, upToNow bool) (err error) {
 		}
 	}
 	return nil
-}
-
-// dialPicket tries the next node. Any node reads any key, and every read is current.
-func (f *follower) dialPicket(ctx context.Context) error {
-	addrs := f.Picket.InitAddress
-	f.Picket.InitAddress = slices.Concat(addrs[1:], addrs[:1])
-	node, err := connect(f.Picket, addrs[0]) // A tenant may lack INFO.
-	if err != nil {
-		return err
-	}
-	f.picket = node
-	node.isPicket, node.anyProcess, node.tellsDeadlines, node.hasFieldDeadlines = true, true, true, true
-	if _, _, err := node.clusterMasters(ctx); err == nil { // The nodes that the user gave may all go.
-		others := slices.DeleteFunc(slices.Collect(maps.Keys(node.nodes)), func(addr string) bool { return slices.Contains(addrs, addr) })
-		f.Picket.InitAddress = append(f.Picket.InitAddress, others...)
-	}
-	return nil
-}
-
-func (f *follower) hangUp() {
-	if f.picket != nil {
-		f.picket.conn.Close()
-		f.picket = nil
-	}
 }

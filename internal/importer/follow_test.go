@@ -16,7 +16,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/redis/go-redis/v9"
-	"github.com/redis/rueidis"
 
 	"github.com/tallow-arcade/picket/client"
 )
@@ -85,7 +84,7 @@ type following struct {
 func (s *sides) follow() *following {
 	f := &following{sides: s}
 	f.status.Store(new(Status))
-	o := FollowOptions{Options: s.Options, Picket: rueidis.ClientOption{InitAddress: []string{s.picket.Options().Addr}},
+	o := FollowOptions{Options: s.Options,
 		Quiet: 100 * time.Millisecond, Report: func(status Status) { s.reported(status); f.status.Store(&status) }}
 	o.UnusedReplicas = s.unusedReplicas
 	ctx, cancel := context.WithCancel(s.Context())
@@ -293,10 +292,8 @@ func TestOnlyAClientsWriteEndsTheQuiet(t *testing.T) {
 		"a field runs out":   {hash(map[string]member{"a": lasting, "b": {deadline: 5}}), hash(map[string]member{"a": lasting}), false},
 		"and another is set": {hash(map[string]member{"b": {deadline: 5}}), hash(map[string]member{"a": lasting}), true},
 		"an early DEL":       {text("1", later), nil, true},
-		"there and back":     {text("1", noDeadline), text("1", noDeadline), true},
 	} {
-		m := mirror{source: new(source)}
-		if got := m.isWrite(record{due: c.held.firstDeadline()}, c.held, c.wanted); got != c.isWrite {
+		if got := c.held.differsLastingly(c.wanted); got != c.isWrite {
 			t.Errorf("%s: got %t", name, got)
 		}
 	}

@@ -13,6 +13,9 @@ import (
 // requireMembers takes names that the contents have, or that they lack.
 func (c *contents) requireMembers(txn *client.Txn, names []string) {
 	require := func(op, operand string, read ...string) { txn.Do("REQUIRE", op, append([]string{operand}, read...)...) }
+	if c.kind == collectionKinds["hash"] {
+		c.dropRetimedFields(txn, names)
+	}
 	for _, name := range names {
 		switch m, found := c.members[name]; {
 		case c.kind == collectionKinds["hash"] && found:
@@ -29,6 +32,30 @@ func (c *contents) requireMembers(txn *client.Txn, names []string) {
 			require("GE", "0", "ZSCORE", c.key, name)
 			require("NE", "0", "ZSCORE", c.key, name)
 		}
+	}
+}
+
+// dropRetimed takes pairs of a field and a deadline.
+const dropRetimed = `for i = 1, #ARGV, 2 do
+  if redis.call('HPEXPIRETIME', KEYS[1], 'FIELDS', '1', ARGV[i])[1] ~= tonumber(ARGV[i + 1]) then redis.call('HDEL', KEYS[1], ARGV[i]) end
+end`
+
+// dropRetimedFields makes up for REQUIRE, which cannot read a field's deadline. Its steps delete each field whose deadline
+// has changed. The check of the field's value then refuses the TXN, and that undoes the deletion.
+func (c *contents) dropRetimedFields(txn *client.Txn, names []string) {
+	var lasting, timed []string
+	for _, name := range names {
+		if m, found := c.members[name]; found && m.deadline == noDeadline {
+			lasting = append(lasting, name)
+		} else if found {
+			timed = append(timed, name, strconv.FormatInt(m.deadline, 10))
+		}
+	}
+	if len(lasting) > 0 { // These need no script, and so no right to run one.
+		txn.Do("HPEXPIREAT", c.key, append([]string{"1", "XX", "FIELDS", strconv.Itoa(len(lasting))}, lasting...)...)
+	}
+	if len(timed) > 0 {
+		txn.Eval(dropRetimed, []string{c.key}, timed...)
 	}
 }
 

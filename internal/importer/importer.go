@@ -23,12 +23,18 @@ type Options struct {
 	// Source reaches the Redis, or any node of the Redis Cluster.
 	Source rueidis.ClientOption
 	Target *client.Client
+	// Picket reaches the same nodes as Target, to read what they hold.
+	Picket rueidis.ClientOption
 	// TargetName is how the user named the target.
 	TargetName string
 	// Dir keeps how far the import has got, and the list of what it has left out.
 	Dir string
 	// Replace overwrites the keys that the target has already.
 	Replace bool
+	// SameSource is the ID of a source that the user vouches for, as the one that Dir is of.
+	SameSource string
+	// OtherWriters says that the source goes on taking writes to what is not imported.
+	OtherWriters bool
 	// Rewrite gives the keys their names in the target.
 	Rewrite Rules
 	// Parallel is how many keys are copied at a time.
@@ -82,14 +88,15 @@ func (o *Options) unreachable(err error) error {
 
 // Counts say what became of the source's keys.
 type Counts struct {
-	Copied   int64 `json:"copied"`
-	Present  int64 `json:"present"`  // in the target already, and left as they were
-	Unfit    int64 `json:"unfit"`    // of a type or a size that cannot be imported
-	Vanished int64 `json:"vanished"` // from the source, before they could be read
+	Copied    int64 `json:"copied"`
+	Present   int64 `json:"present"`   // in the target already, and left as they were
+	Differing int64 `json:"differing"` // those of Present that are not as the source has them
+	Unfit     int64 `json:"unfit"`     // of a type or a size that cannot be imported
+	Vanished  int64 `json:"vanished"`  // from the source, before they could be read
 }
 
 func (c *Counts) add(o Counts) {
-	*c = Counts{c.Copied + o.Copied, c.Present + o.Present, c.Unfit + o.Unfit, c.Vanished + o.Vanished}
+	*c = Counts{c.Copied + o.Copied, c.Present + o.Present, c.Differing + o.Differing, c.Unfit + o.Unfit, c.Vanished + o.Vanished}
 }
 
 // Result is what an import came to, over all its runs.
@@ -109,24 +116,29 @@ const pageKeys = 1000
 // Run copies every key. After an error, or if ctx ends, another Run with the same options carries on.
 func Run(ctx context.Context, o Options) (*Result, error) {
 	o.setDefaults()
-	source, err := openSource(ctx, o.Source)
+	source, err := openCaughtUp(ctx, o.Source)
 	if err != nil {
 		return nil, o.unreachable(err)
 	}
 	defer source.close()
+	writes, err := source.countWrites(ctx)
+	if err != nil {
+		return nil, o.unreachable(err)
+	}
 	j, err := o.job(ctx)
 	if err != nil {
 		return nil, err
 	}
-	j.Layout = source.layout
-	if o.Replace {
-		j.Writes = source.writes
-	}
+	j.Layout, j.Writes = source.layout, source.writes
 	saved, resumed, err := openCheckpoint(o.Dir, j)
 	if err != nil {
 		return nil, err
 	}
 	defer saved.close()
+	if earlier := saved.Read; earlier != nil && source.keys < earlier.Keys && !o.takesForSame(source, earlier.Lineage) {
+		return nil, o.unproved(source, fmt.Sprintf("it has %d keys where the unfinished import found %d", source.keys, earlier.Keys))
+	}
+	saved.Read = &sourceRead{source.lineage, source.keys}
 
 	if err := o.checkNames(ctx, source); err != nil {
 		return nil, err
@@ -136,6 +148,7 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	}
 	o.warnOfFunctions(ctx, source)
 	r := newRun(o, saved, source.keys)
+	defer r.picket.close()
 	if err := r.begin(ctx); err != nil {
 		return nil, err
 	}
@@ -147,12 +160,25 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		return nil, err
 	}
 
-	if err := source.checkUnchanged(ctx, o.Source); errors.Is(err, errSourceChanged) || errors.Is(err, errOpenSlot) {
+	if err := o.checkStill(ctx, source, writes); errors.Is(err, errSourceChanged) || errors.Is(err, errOpenSlot) || errors.Is(err, errEvicted) || errors.As(err, new(Refusal)) {
 		return nil, errors.Join(err, saved.startOver())
 	} else if err != nil {
 		return nil, fmt.Errorf("reaching the source: %w", err)
 	}
 	return r.end(ctx, &Result{Resumed: resumed, OtherDatabases: source.otherDatabases})
+}
+
+// checkStill fails unless the source has stood still since it had run so many writes.
+func (o *Options) checkStill(ctx context.Context, src *source, writes int64) error {
+	if err := src.checkUnchanged(ctx, o.Source); err != nil {
+		return err
+	}
+	now, err := src.countWrites(ctx)
+	if err == nil && now != writes && !o.OtherWriters {
+		return refuse("the source was written to during the import, so keys may be missing or stale. Stop its writers and run this again " +
+			"with --replace, or use --follow. If they write only to what is not imported, such as another database, give --other-writers")
+	}
+	return err
 }
 
 func (r *run) begin(ctx context.Context) error {
@@ -169,6 +195,7 @@ func (r *run) end(ctx context.Context, result *Result) (*Result, error) {
 		return nil, err
 	}
 	result.Counts, result.List = r.checkpoint.Counts, r.checkpoint.list.Name()
+	r.checkpoint.Read = nil
 	return result, r.checkpoint.startOver()
 }
 
@@ -248,10 +275,11 @@ type run struct {
 	total      int64
 	room       *room
 	sortedSets sortedSetSupport
+	picket     *picketReader
 }
 
 func newRun(o Options, saved *checkpoint, total int64) *run {
-	return &run{Options: o, checkpoint: saved, total: total, room: newRoom(o.Parallel)}
+	return &run{Options: o, checkpoint: saved, total: total, room: newRoom(o.Parallel), picket: &picketReader{options: o.Picket}}
 }
 
 func (r *run) report(c Counts) {

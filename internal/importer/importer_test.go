@@ -51,12 +51,17 @@ func newSides(t *testing.T, redisFlags ...string) *sides {
 }
 
 func (s *sides) startPicket() {
-	addrs := clustertest.Start(s, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 1, Replicas: 1}}).NodeAddrs()
+	s.usePicket(cluster.Config{Managers: 1, Settings: view.Settings{Chains: 1, Replicas: 1}})
+}
+
+func (s *sides) usePicket(config cluster.Config) {
+	addrs := clustertest.Start(s, config).NodeAddrs()
 	s.host, _, _ = net.SplitHostPort(addrs[0])
 	target, err := client.Dial(clustertest.Context(s), addrs, client.Options{})
 	must(s, err)
 	s.Cleanup(target.Close)
 	s.Target, s.picket = target, s.connect(addrs[0])
+	s.Picket = rueidis.ClientOption{InitAddress: addrs}
 }
 
 func (s *sides) connect(addr string) *redis.Client {
@@ -435,7 +440,7 @@ func TestAFirstPartIsKnownByItsRequestID(t *testing.T) {
 	}
 	saved.close()
 	result := s.finish()
-	if list, _ := os.ReadFile(result.List); result.Counts != (Counts{Present: 1, Unfit: 1}) || !strings.Contains(string(list), `"unsent" is in Picket already`) {
+	if list, _ := os.ReadFile(result.List); result.Counts != (Counts{Present: 1, Differing: 1, Unfit: 1}) || !strings.Contains(string(list), `"unsent" is in Picket already`) {
 		t.Errorf("the import came to %+v:\n%s", result.Counts, list)
 	}
 }

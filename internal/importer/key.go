@@ -61,7 +61,7 @@ func (r *run) writeKey(interrupted context.Context, key string, c *contents, err
 	case err == nil:
 		return outcome{Counts: Counts{Copied: 1}}, r.checkpoint.forgetPartial(c.key)
 	case err == errPresent:
-		return outcome{Counts{Present: 1}, key, err.Error()}, r.checkpoint.forgetPartial(c.key)
+		return r.comparePresent(ctx, key, c)
 	case err == errTouched: // It stays partial, and is listed at the end.
 		return outcome{}, nil
 	case err == errVanished:
@@ -70,6 +70,20 @@ func (r *run) writeKey(interrupted context.Context, key string, c *contents, err
 		return outcome{Counts{Unfit: 1}, key, string(reason)}, nil
 	}
 	return outcome{}, err
+}
+
+// comparePresent is for a key that the target has already. That may be a stale copy, or a part that another run has left.
+func (r *run) comparePresent(ctx context.Context, key string, c *contents) (outcome, error) {
+	held, err := r.picket.read(ctx, c.key)
+	if err != nil {
+		return outcome{}, fmt.Errorf("reading Picket's: %w", err)
+	}
+	c.alignDeadline(held)
+	o := outcome{Counts{Present: 1}, key, errPresent.Error()}
+	if held.differsLastingly(c) {
+		o.Differing, o.reason = 1, o.reason+", WITH OTHER CONTENTS"
+	}
+	return o, r.checkpoint.forgetPartial(c.key)
 }
 
 // writer puts one key into the target. One that fits in a TXN appears all at once. A larger one

@@ -6,6 +6,9 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,12 +24,15 @@ type ledger struct {
 	table       *scratch.Table
 	leftOut     atomic.Int64
 	listIsStale atomic.Bool
+	// hasFeedGap says that entries of Picket's feed were missed, and no whole pass has followed.
+	hasFeedGap bool
 }
 
 // A row's first byte says what it holds.
 const (
 	rowJob     = 'j' // what the ledger is of
 	rowCursors = 'c' // where in Picket's feed the changes end that have been looked at
+	rowFeedGap = 'g'
 	rowRecord  = 'k'
 	rowLeftOut = 'l' // a line of the list
 	rowTimed   = 't' // a record's timedFields, apart so that each TXN of a large key need not write them again
@@ -53,18 +59,16 @@ type record struct {
 	// after is the key as the follower has left it, with the pending TXN. before is without that TXN.
 	before, after imprint
 	timed         string // their timedFields
-	// due is the first deadline in the source's key. It is 0, and so has passed, if a TXN has left that unknown.
-	due int64
 	// pass is the last one that has compared the key.
 	pass uint64
 }
 
-// isForeign reports whether the user has been asked to delete Picket's key.
-func (r record) isForeign() bool { return r.leftOut == leftForeign || r.leftOut == leftOrphan }
-
-// isClients reports whether the key is listed for a client's write.
+// isClients reports whether the key is listed for a client's write. The advice after the cause differs between releases.
 func (r record) isClients() bool {
-	return r.isForeign() || r.leftOut == leftTouched || r.leftOut == leftDeleted
+	cause, _, _ := strings.Cut(r.leftOut, ";")
+	return slices.ContainsFunc([]string{leftForeign, leftOrphan, leftTouched, leftDeleted}, func(line string) bool {
+		return strings.HasPrefix(line, cause+";")
+	})
 }
 
 func openLedger(dir, job string) (*ledger, error) {
@@ -79,6 +83,11 @@ func openLedger(dir, job string) (*ledger, error) {
 		err = refuse("%s is of an import with another Picket cluster, database or --rewrite; use another --dir", dir)
 	}
 	if err == nil {
+		var gap []byte
+		gap, _, err = table.Lookup(row(rowFeedGap, ""))
+		l.hasFeedGap = string(gap) == "true"
+	}
+	if err == nil {
 		err = cmp.Or(table.Set(row(rowJob, ""), []byte(job), pebble.Sync), l.eachLeftOut(func([]byte) { l.leftOut.Add(1) }))
 	}
 	if err != nil {
@@ -90,7 +99,7 @@ func openLedger(dir, job string) (*ledger, error) {
 func (l *ledger) get(name string) (record, error) {
 	value, found, err := l.table.Lookup(row(rowRecord, name))
 	if !found {
-		return record{due: noDeadline}, err
+		return record{}, err
 	}
 	r, hasTimed := decodeRecord(value)
 	if hasTimed {
@@ -104,13 +113,13 @@ func decodeRecord(value []byte) (_ record, hasTimed bool) {
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(value[1+8*i:]) }
 	imprintAt := func(i int) imprint { return imprint{number(i), int64(number(i + 1)), number(i + 2)} }
 	words := unpack(string(value[1+8*9:]))
-	return record{true, words[0], words[1], words[2], words[3], claim(value[0]), imprintAt(0), imprintAt(3), "", int64(number(6)), number(7)}, number(8) > 0
+	return record{true, words[0], words[1], words[2], words[3], claim(value[0]), imprintAt(0), imprintAt(3), "", number(7)}, number(8) > 0
 }
 
 func (r record) encode() []byte {
 	out := []byte{byte(r.claim)}
 	for _, number := range []uint64{r.before.sum, uint64(r.before.deadline), r.before.txns,
-		r.after.sum, uint64(r.after.deadline), r.after.txns, uint64(r.due), r.pass, uint64(len(r.timed))} {
+		r.after.sum, uint64(r.after.deadline), r.after.txns, 0 /* unused */, r.pass, uint64(len(r.timed))} {
 		out = binary.BigEndian.AppendUint64(out, number)
 	}
 	return pack(out, r.from, r.pending, r.last, r.leftOut)
@@ -181,6 +190,11 @@ func (l *ledger) cursors() (cursors []client.Cursor, _ error) {
 func (l *ledger) setCursors(cursors []client.Cursor) error {
 	value, _ := json.Marshal(cursors) // They are strings.
 	return l.table.Set(row(rowCursors, ""), value, pebble.NoSync)
+}
+
+func (l *ledger) setFeedGap(gap bool) error {
+	l.hasFeedGap = gap
+	return l.table.Set(row(rowFeedGap, ""), strconv.AppendBool(nil, gap), pebble.NoSync)
 }
 
 func (l *ledger) sync() error { return l.table.Sync() }

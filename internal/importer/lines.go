@@ -53,6 +53,7 @@ func Load(ctx context.Context, o Options, lines io.Reader) (*Result, error) {
 		return nil, err
 	}
 	r := newRun(o, saved, total)
+	defer r.picket.close()
 	if err := r.begin(ctx); err != nil {
 		return nil, err
 	}

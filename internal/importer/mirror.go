@@ -66,8 +66,8 @@ func (c *chore) addSource(key string) {
 type sourceError struct{ error }
 
 const (
-	leftForeign = "is in Picket with other contents, which this import did not write; delete it there and run this again, or give --replace"
-	leftDeleted = "has been deleted in Picket since it was brought; --replace brings it again"
+	leftForeign = "is in Picket with other contents, which this import did not write; to overwrite that, run this again with --replace"
+	leftDeleted = "has been deleted in Picket since it was brought; if the feed had a gap, it may only have run out; --replace brings it again"
 	leftTouched = "has been changed in Picket by a client; to overwrite that, run this again with --replace"
 	leftOrphan  = "has left the source, but is in Picket with contents that this import did not write; delete it there, and run this again"
 )
@@ -142,8 +142,7 @@ func (m *mirror) prepare(ctx context.Context, c *chore) (err error) {
 }
 
 func (m *mirror) compare(ctx context.Context, c *chore, p *place, inSource, inPicket beginning) error {
-	grow := func(bytes int) error { p.grow(bytes); return nil }
-	wanted, err := m.source.shardOf(inSource.key).read(ctx, inSource, grow)
+	wanted, err := m.source.shardOf(inSource.key).read(ctx, inSource, p.mayGrow)
 	if err == nil {
 		m.warnOfGroups(wanted)
 		err = wanted.rename(c.name)
@@ -159,17 +158,18 @@ func (m *mirror) compare(ctx context.Context, c *chore, p *place, inSource, inPi
 	} else if err != nil {
 		return err
 	}
-	held, err := m.picket.read(ctx, inPicket, grow)
+	held, err := m.picket.read(ctx, inPicket, p.mayGrow)
 	if err == errVanished || len(c.name) > command.MaxKey {
 		held = nil
 	} else if err != nil {
 		return err
 	}
 	p.settle(wanted.weight() + held.weight())
+	wanted.alignDeadline(held)
 	if c.onlyLook {
 		return m.listIfTouched(ctx, c, held, wanted)
 	}
-	if c.changed && !(isUnfit && c.record.leftOut == string(reason)) && m.isWrite(c.record, held, wanted) {
+	if c.changed && held.differsLastingly(wanted) {
 		m.sawWrite.Store(true)
 	}
 
@@ -194,7 +194,9 @@ func (m *mirror) isUntouched(ctx context.Context, c *chore, held, wanted *conten
 		return false, err
 	}
 	err := m.touches.catchUp(ctx)
-	return !m.touches.removedEarly(c.name, c.record), err
+	// Only the feed tells an expiry from a deletion, so it must have been heard whole since the key was compared.
+	heardWhole := m.touches.hasMissedNothing() && (!m.ledger.hasFeedGap || c.record.pass == m.pass)
+	return heardWhole && !m.touches.removedEarly(c.name, c.record), err
 }
 
 func (m *mirror) listIfTouched(ctx context.Context, c *chore, held, wanted *contents) error {
@@ -218,8 +220,9 @@ func (m *mirror) reconcile(ctx context.Context, c *chore, held, wanted *contents
 		return err
 	}
 	next := record{exists: wanted != nil || reason != "", from: c.from[0], leftOut: string(reason),
-		after: wanted.imprint(), timed: string(wanted.timedFields()), due: wanted.firstDeadline(), pass: m.pass}
-	owns := untouched && c.record.claim == brought || held == nil && (untouched || c.record.isForeign())
+		after: wanted.imprint(), timed: string(wanted.timedFields()), pass: m.pass}
+	// A listed key that has gone is not free to take: a client may have spent the last of it.
+	owns := untouched && (c.record.claim == brought || held == nil && !c.record.isClients())
 	mayWrite := owns || m.Replace && (wanted != nil || c.record.claim != notBrought)
 	if mayWrite && wanted != nil {
 		next.claim = brought
@@ -246,14 +249,10 @@ func (m *mirror) reconcile(ctx context.Context, c *chore, held, wanted *contents
 // clockLeeway is how far either side's clock may be ahead, before a key that runs out passes for a write.
 const clockLeeway = time.Second
 
-// isWrite tells a client's write from the other reasons for which Redis names a key: a deadline, or a write to another database.
-func (m *mirror) isWrite(r record, held, wanted *contents) bool {
+// differsLastingly leaves out what has run out, or is about to.
+func (c *contents) differsLastingly(other *contents) bool {
 	now := time.Now().Add(clockLeeway).UnixMilli()
-	ranOut := isDue(r.due, now) && wanted.firstDeadline() != r.due && (wanted == nil || wanted.kind == collectionKinds["hash"])
-	if ranOut {
-		return !held.at(now).equal(wanted.at(now))
-	}
-	return len(m.source.otherDatabases) == 0 || !held.equal(wanted)
+	return !c.at(now).equal(other.at(now))
 }
 
 // write puts each TXN in the ledger before it sends it. So no key is in Picket without its record, whenever the command dies.

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +37,9 @@ type beginning struct {
 // beginReads takes two round trips for all the keys.
 func (s *shard) beginReads(ctx context.Context, keys []string) []beginning {
 	all, ends := make([]beginning, len(keys)), make([]int, len(keys))
-	var types, requests [][]string
+	var types [][]string
+	var queries []query
+	requests := 0
 	for _, key := range keys {
 		types = append(types, []string{"TYPE", key})
 	}
@@ -55,14 +56,15 @@ func (s *shard) beginReads(ctx context.Context, keys []string) []beginning {
 		case name != "string" && b.kind == nil:
 			b.err = unfit("is of type " + name)
 		default:
-			requests = append(requests, s.askContents(b.key, b.kind)...)
+			q := query{b.key, b.kind, s.askContents(b.key, b.kind)}
+			queries, requests = append(queries, q), requests+len(q.requests)
 		}
-		all[i], ends[i] = b, len(requests)
+		all[i], ends[i] = b, requests
 	}
-	replies, err := s.scan(ctx, requests...)
+	replies, err := s.fetch(ctx, queries...)
 	for i, start := 0, 0; i < len(all); i, start = i+1, ends[i] {
-		if err != nil {
-			all[i].err = cmp.Or(all[i].err, err)
+		if err != nil { // A key that seemed to have gone may have been asked of another process.
+			all[i].err = err
 		} else { // It is a copy, so that a small key which is slow to commit keeps no large one in memory.
 			all[i].replies = slices.Clone(replies[start:ends[i]])
 		}
@@ -84,7 +86,7 @@ func (s *shard) askContents(key string, kind *collectionKind) [][]string {
 
 // read calls more before each page of a collection but the first, with the bytes so far.
 func (s *shard) read(ctx context.Context, first beginning, more func(bytes int) error) (c *contents, err error) {
-	c = &contents{key: first.key, kind: first.kind}
+	c = &contents{key: first.key, kind: first.kind, roughDeadline: !s.tellsDeadlines}
 	switch {
 	case first.err != nil:
 		return nil, first.err
@@ -125,7 +127,7 @@ func (s *shard) readMembers(ctx context.Context, c *contents, replies []rueidis.
 		if err := more(c.bytes); err != nil {
 			return err
 		}
-		if replies, err = s.scan(ctx, append([][]string{next}, s.askDeadline(c.key)...)...); err != nil {
+		if replies, err = s.fetch(ctx, query{c.key, c.kind, append([][]string{next}, s.askDeadline(c.key)...)}); err != nil {
 			return err
 		}
 	}
@@ -171,7 +173,17 @@ func (s *shard) fieldDeadlines(ctx context.Context, key string, pairs []string) 
 	for pair := range slices.Chunk(pairs, 2) {
 		request = append(request, pair[0])
 	}
-	return s.do(ctx, request...).AsIntSlice()
+	deadlines, err := s.do(ctx, request...).AsIntSlice()
+	if slices.Contains(deadlines, noSuchKey) {
+		err = s.checkAbsence(ctx)
+	}
+	return deadlines, err
+}
+
+// checkAbsence follows a reply that something has gone. It fails if that may be another server's, or an eviction's work.
+func (s *shard) checkAbsence(ctx context.Context) error {
+	_, err := s.fetch(ctx)
+	return err
 }
 
 // Deadlines are in milliseconds since 1970, or else one of these, as in Redis.

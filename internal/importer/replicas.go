@@ -5,84 +5,199 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/redis/rueidis"
+
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-// Outside a cluster, a master is not told that its replica has been promoted, and may be taking the writes.
-// So every replica that has left must be accounted for, by its own word or the user's.
+// A master is not told that its replica has been promoted, and may be taking the writes. So every server that has had its
+// data must be accounted for: by its own word, by an acknowledgement that it has just sent, or by the user's word.
 
-var errTwoMasters = errors.New("a replica of the source has become a master too, and may be taking the writes")
+var errTwoMasters = errors.New("another server with the source's data is a master too, and may be taking the writes")
 
 const (
 	// replicaPatience is short, since a replica that has left is most often dead, and each verdict waits for it.
 	replicaPatience = 300 * time.Millisecond
+	// catchUpPatience is how long a replica may take to get what its master has.
+	catchUpPatience = 10 * time.Second
 	// unseenReplica stands for the address of any that came and left between two looks.
 	unseenReplica = "unseen"
+	// earlierReplica stands for any that left before the first look at the master's process.
+	// A write since then shows that clients use this master.
+	earlierReplica = "earlier"
 )
+
+// listedReplicas returns those of a server's INFO, and whether each has just acknowledged. A silent one stays listed for a minute.
+func listedReplicas(info map[string]string) map[string]bool {
+	replicas := map[string]bool{}
+	for i := 0; info[fmt.Sprint("slave", i)] != ""; i++ {
+		fields := parseFields(info[fmt.Sprint("slave", i)])
+		replicas[net.JoinHostPort(fields["ip"], fields["port"])] = integer(fields["lag"]) <= 2 // in whole seconds, and it acknowledges once in each
+	}
+	return replicas
+}
 
 // attendance is one look at a master's replicas.
 type attendance struct {
 	Master string `json:"master"`
 	RunID  string `json:"run_id"`
-	// Copies counts the full copies that it has begun to send.
+	// Copies counts the full copies that it has begun to send. The count has not been wiped while Seal stays the same.
 	Copies  int      `json:"copies"`
+	Seal    string   `json:"seal,omitempty"`
 	Present []string `json:"present"`
+	// hasBacklog says that it has had a replica lately.
+	hasBacklog bool
 }
 
-// missesOneSince reports whether more copies were sent than the newly present replicas account for.
-func (now attendance) missesOneSince(then attendance) bool {
-	if now.Master != then.Master {
-		return false
-	} else if now.RunID != then.RunID || now.Copies < then.Copies {
-		then = attendance{}
+// missesOneSince reports whether the master may have sent more copies than the newly present replicas account for.
+func (now sighting) missesOneSince(then sighting) bool {
+	count, before := now.Attendance, then.Attendance
+	if count.RunID != before.RunID {
+		before = attendance{}
+	} else if count.Copies < before.Copies || before.Seal != "" && count.Seal != before.Seal {
+		return count.hasBacklog || len(then.Lineage) != 1 || now.Lineage[0].Stream != then.Lineage[0].Stream
 	}
-	newcomers := slices.DeleteFunc(slices.Clone(now.Present), func(addr string) bool { return slices.Contains(then.Present, addr) })
-	return now.Copies-then.Copies > len(newcomers)
+	newcomers := slices.DeleteFunc(slices.Clone(count.Present), func(addr string) bool { return slices.Contains(before.Present, addr) })
+	return count.Copies-before.Copies > len(newcomers)
 }
 
-// checkFormerReplicas fails if one has been promoted, and returns those that may have been.
-func (o *origin) checkFormerReplicas(ctx context.Context, src *source) (doubted []string, _ error) {
-	var group errgroup.Group
-	doubted = make([]string, len(o.Replicas))
-	for i, addr := range slices.Sorted(maps.Keys(o.Replicas)) {
-		isBackup := strings.HasSuffix(addr, ":0") // It listens on no port.
-		if src.replicas[addr] != "" || isBackup || slices.Contains(o.unused, addr) {
-			continue
+// inherit gives a sighting the last one's replicas, and those that have left their trace since.
+func (now *sighting) inherit(last sighting) {
+	now.Replicas = map[string]string{}
+	maps.Copy(now.Replicas, last.Replicas)
+	isFirst, count := last.From == "", now.Attendance
+	if now.missesOneSince(last) && isFirst {
+		now.Replicas[earlierReplica] = ""
+	} else if now.missesOneSince(last) {
+		now.Replicas[unseenReplica] = ""
+	}
+	// A backlog outlasts a reset of the count, and may outlast a restart. A master that was promoted has one of its own.
+	isExplained := len(count.Present)+len(now.Replicas) > 0 || isFirst && now.Lineage[0].parent != ""
+	if count.RunID != last.Attendance.RunID && count.hasBacklog && !isExplained {
+		now.Replicas[earlierReplica] = ""
+	}
+	// The address leads to another master, and not by the user's choice. Their clients may still use the old one.
+	if old := last.Attendance.Master; now.From == last.From && old != "" && old != now.Attendance.Master && len(last.Lineage) == 1 {
+		now.Replicas[old] = last.Lineage[0].Stream
+	}
+}
+
+// callRoll asks every replica, and theirs in turn. It fails if one has been promoted, and notes those that may have been.
+func (o *origin) callRoll(ctx context.Context, src *source, now *sighting) error {
+	now.inherit(o.last)
+	master, listed, answers := src.lineage[0], maps.Clone(src.replicas), map[string]map[string]string{}
+	isLoyal := func(info map[string]string) bool {
+		return info["role"] == "slave" && (info["master_replid"] == master.Stream || info["master_replid"] == master.parent)
+	}
+	for {
+		for addr := range listed {
+			now.Replicas[addr] = master.Stream
 		}
-		group.Go(func() error {
-			switch info := o.askReplica(ctx, addr); {
-			case info["run_id"] == src.shards[0].runID:
-			case info["role"] == "slave" && slices.Contains(src.marks, info["master_replid"]):
-			case info["role"] == "master" && info["master_replid2"] == o.Replicas[addr]:
-				return fmt.Errorf("%w; give %s as --from, or if no client uses it, as --unused-replica", errTwoMasters, addr)
-			default:
-				doubted[i] = addr
-			}
-			return nil
+		unasked := slices.DeleteFunc(slices.Collect(maps.Keys(now.Replicas)), func(addr string) bool {
+			_, asked := answers[addr]
+			isBackup := strings.HasSuffix(addr, ":0") // It listens on no port.
+			return asked || isBackup || slices.Contains(o.unused, addr)
 		})
+		if len(unasked) == 0 {
+			break
+		}
+		for i, info := range o.askAll(ctx, unasked, nil) {
+			answers[unasked[i]] = info
+			if isLoyal(info) {
+				maps.Copy(listed, listedReplicas(info))
+			}
+		}
 	}
-	err := group.Wait()
-	return slices.DeleteFunc(doubted, func(addr string) bool { return addr == "" }), err
+	for _, addr := range slices.Sorted(maps.Keys(answers)) {
+		switch info := answers[addr]; {
+		case info["run_id"] == master.Process, isLoyal(info), info["role"] != "master" && listed[addr]:
+		case info["role"] == "master" && slices.Contains([]string{info["master_replid"], info["master_replid2"]}, now.Replicas[addr]):
+			return twoMasters(addr)
+		default:
+			now.doubted = append(now.doubted, addr)
+		}
+	}
+	return nil
 }
 
-// askReplica returns its INFO, or nothing.
-func (o *origin) askReplica(ctx context.Context, addr string) map[string]string {
-	if addr == unseenReplica {
-		return nil
+// checkClusterReplicas fails if one has taken over where no master has heard of it.
+func (o *origin) checkClusterReplicas(ctx context.Context, src *source) error {
+	replicas := slices.DeleteFunc(slices.Sorted(maps.Keys(src.nodes)), func(addr string) bool {
+		return slices.Contains(o.unused, addr) || slices.ContainsFunc(src.shards, func(s *shard) bool { return s.addr == addr })
+	})
+	for i, info := range o.askAll(ctx, replicas, src.nodes) {
+		if info["role"] == "master" {
+			return twoMasters(replicas[i])
+		}
 	}
-	options := reaching(o.options, addr, "")
-	options.Dialer.Timeout = replicaPatience
-	ctx, cancel := context.WithTimeout(ctx, 2*replicaPatience)
+	return nil
+}
+
+func twoMasters(addr string) error {
+	return fmt.Errorf("%w; give %s as --from, or if no client uses it, as --unused-replica", errTwoMasters, addr)
+}
+
+// askAll returns each server's INFO, or nothing. names are those that they announce.
+func (o *origin) askAll(ctx context.Context, addrs []string, names map[string]string) []map[string]string {
+	infos := make([]map[string]string, len(addrs))
+	var asking sync.WaitGroup
+	for i, addr := range addrs {
+		if addr != unseenReplica && addr != earlierReplica {
+			asking.Go(func() { infos[i], _ = askInfo(ctx, reaching(o.options, addr, names[addr]), addr, replicaPatience) })
+		}
+	}
+	asking.Wait()
+	return infos
+}
+
+func askInfo(ctx context.Context, options rueidis.ClientOption, addr string, toDial time.Duration) (map[string]string, error) {
+	options.Dialer.Timeout = toDial
+	ctx, cancel := context.WithTimeout(ctx, 2*toDial)
 	defer cancel()
-	s, err := dialShard(ctx, options, addr)
+	s, err := connect(options, addr)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer s.conn.Close()
-	info, _ := s.info(ctx)
-	return info
+	return s.info(ctx)
+}
+
+// openCaughtUp is openSource, after a source that is a replica has caught up.
+func openCaughtUp(ctx context.Context, options rueidis.ClientOption) (*source, error) {
+	src, err := openSource(ctx, options)
+	if err != nil || src.master == "" {
+		return src, err
+	}
+	defer src.close()
+	if err := src.awaitMaster(ctx, options); err != nil {
+		return nil, err
+	}
+	return openSource(ctx, options)
+}
+
+// awaitMaster returns once a source that is a replica has all that its master had at the call. Its own word is
+// not enough, since it calls its link up for a minute after that was cut.
+func (src *source) awaitMaster(ctx context.Context, options rueidis.ClientOption) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+	defer cancel()
+	var master map[string]string
+	for addr := src.master; master["role"] != "master"; addr = net.JoinHostPort(master["master_host"], master["master_port"]) {
+		if master, err = askInfo(ctx, reaching(options, addr, ""), addr, catchUpPatience); err != nil {
+			return fmt.Errorf("it is a replica, and its master %s must say how far it has got; give the master as --from: %w", addr, err)
+		}
+	}
+	for {
+		info, err := src.shards[0].info(context.WithoutCancel(ctx))
+		if err != nil || info["master_replid"] == master["master_replid"] && integer(info["master_repl_offset"]) >= integer(master["master_repl_offset"]) {
+			return err
+		} else if !wait.Sleep(ctx, roundPause) {
+			return errUnsynced
+		}
+	}
 }

@@ -65,6 +65,12 @@ func (p *place) grow(bytes int) {
 	}
 }
 
+// mayGrow is grow for a read that nothing interrupts.
+func (p *place) mayGrow(bytes int) error {
+	p.grow(bytes)
+	return nil
+}
+
 // settle says that the key has been read, and has so many.
 func (p *place) settle(bytes int) {
 	if bytes <= bulkyBytes && !p.isSmall {

@@ -49,12 +49,10 @@ type source struct {
 	bySlot []*shard
 	nodes  map[string]string
 	// master is the address of a replica's.
-	master string
-	// marks are the addresses and replication IDs by which the same data can be known again.
-	marks []string
-	// replicas has the replication ID that each follows, by its address. It is empty in a cluster.
-	replicas map[string]string
-	// These are zero in a cluster. Only a follower puts a seal.
+	master  string
+	lineage lineage
+	// These are zero in a cluster. replicas is as listedReplicas returns it.
+	replicas   map[string]bool
 	attendance attendance
 	seal       seal
 }
@@ -80,12 +78,16 @@ func (src *source) beginReads(ctx context.Context, keys []string) (all []beginni
 
 // shard is one master, or all of a Picket.
 type shard struct {
-	addr, runID string
-	conn        rueidis.Client
-	options     rueidis.ClientOption // that conn was made with
-	isPicket    bool
+	addr, runID, role string
+	conn              rueidis.Client
+	options           rueidis.ClientOption // that conn was made with
+	isPicket          bool
 	// These count from when its statistics were last reset.
 	commands, connections int64
+	// headroom is nil unless it may evict.
+	headroom *headroom
+	// writeCommands says which of those that it has been asked about are writes.
+	writeCommands map[string]bool
 	// anyProcess says that its cursors need no check of whose they are.
 	anyProcess bool
 	// nodes has the name, or "", that each address in its cluster announces. It is set by masters.
@@ -111,8 +113,7 @@ func openSourceAt(ctx context.Context, options rueidis.ClientOption, addr, name 
 	if err != nil {
 		return nil, err
 	}
-	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes, replicas: map[string]string{}}
-	src.marks = slices.Sorted(maps.Keys(seed.nodes))
+	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes}
 	if seed.isPicket { // A tour of its masters would miss keys if a head moved. Any node can scan and read all.
 		delete(masters, seed.addr)
 		src.keys, masters = countKeys(ctx, options, masters), map[string][]string{seed.addr: nil}
@@ -145,22 +146,14 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		}
 		epoch = info["master_replid"] // With another master, it may have been filled anew.
 	}
-	src.marks = append(src.marks, addr)
-	for _, id := range []string{info["master_replid"], info["master_replid2"]} {
-		if strings.Trim(id, "0") != "" {
-			src.marks = append(src.marks, id)
+	if slots == nil && !s.isPicket {
+		if src.seal, err = s.readSeal(ctx); err != nil {
+			return err
 		}
-	}
-	for i := 0; slots == nil && info[fmt.Sprint("slave", i)] != ""; i++ {
-		var host, port string
-		if _, err := fmt.Sscanf(strings.ReplaceAll(info[fmt.Sprint("slave", i)], ",", " "), "ip=%s port=%s", &host, &port); err == nil {
-			src.replicas[net.JoinHostPort(host, port)] = info["master_replid"]
-		}
-	}
-	if slots == nil {
-		copies, _ := strconv.Atoi(info["sync_full"])
-		src.attendance = attendance{addr, info["run_id"], copies, slices.Sorted(maps.Keys(src.replicas))}
-	} else {
+		src.replicas = listedReplicas(info)
+		src.attendance = attendance{Master: addr, RunID: info["run_id"], Copies: int(integer(info["sync_full"])), Seal: src.seal.mark,
+			Present: slices.Sorted(maps.Keys(src.replicas)), hasBacklog: info["repl_backlog_active"] == "1"}
+	} else if slots != nil {
 		src.assign(s, slots)
 		if epoch, err = s.epoch(ctx); err != nil {
 			return err
@@ -173,6 +166,9 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		}
 	}
 	if !s.isPicket {
+		if s.headroom, err = headroomOf(info); err != nil {
+			return err
+		}
 		moves, err := s.moves(ctx, slots != nil)
 		if err != nil {
 			return err
@@ -185,10 +181,11 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		s.commands, _ = strconv.ParseInt(totals["total_commands_processed"], 10, 64)
 		s.connections, _ = strconv.ParseInt(totals["total_connections_received"], 10, 64)
 	}
-	s.runID = info["run_id"]
+	s.runID, s.role = info["run_id"], info["role"]
 	if s.cluster, err = s.askCluster(ctx); err != nil {
 		return err
 	}
+	src.lineage = append(src.lineage, historyOf(cmp.Or(s.cluster, s.runID), info))
 	src.layout += fmt.Sprintln(addr, cmp.Or(s.cluster, s.runID), epoch, slots)
 	src.writes += fmt.Sprintln(info["rdb_last_save_time"], info["rdb_changes_since_last_save"])
 	if info["rdb_changes_since_last_save"] == "" { // Picket does not say, so it may have been written to.
@@ -256,14 +253,22 @@ func countKeys(ctx context.Context, options rueidis.ClientOption, masters map[st
 	return total
 }
 
-// checkUnchanged fails if the masters or their slots are no longer those that were scanned.
+// checkUnchanged fails if the masters or their slots are no longer those that were scanned, or if they have evicted keys.
 func (src *source) checkUnchanged(ctx context.Context, options rueidis.ClientOption) error {
-	now, err := openSource(ctx, options)
+	now, err := openCaughtUp(ctx, options)
 	if err != nil {
 		return err
 	}
-	if now.close(); now.layout != src.layout {
+	now.close()
+	if now.layout != src.layout {
 		return errSourceChanged
+	}
+	for i, master := range now.lineage {
+		if master.Evicted > src.lineage[i].Evicted {
+			return errEvicted
+		} else if !master.continues(src.lineage[i]) {
+			return errSourceChanged
+		}
 	}
 	return nil
 }
@@ -285,7 +290,7 @@ func (src *source) close() {
 func connect(options rueidis.ClientOption, addr string) (s *shard, err error) {
 	options.InitAddress, options.ForceSingleClient = []string{addr}, true
 	options.AlwaysRESP2, options.DisableCache, options.DisableRetry = true, true, true
-	s = &shard{addr: addr, options: options}
+	s = &shard{addr: addr, options: options, writeCommands: map[string]bool{}}
 	s.conn, err = rueidis.NewClient(options)
 	return s, err
 }
@@ -339,6 +344,16 @@ func parseInfo(reply rueidis.RedisResult) (map[string]string, error) {
 		info[name] = value
 	}
 	return info, err
+}
+
+// parseFields reads a value of INFO such as "calls=2,usec=7".
+func parseFields(text string) map[string]string {
+	fields := map[string]string{}
+	for field := range strings.SplitSeq(text, ",") {
+		name, value, _ := strings.Cut(field, "=")
+		fields[name] = value
+	}
+	return fields
 }
 
 // masters returns the ranges of slots of each master, by its address, and the ID of each range's master. A Redis that is no cluster is its own master.
@@ -440,10 +455,15 @@ func (s *shard) scan(ctx context.Context, requests ...[]string) ([]rueidis.Redis
 	if s.anyProcess {
 		return s.pipeline(ctx, requests...), nil
 	}
-	replies := s.pipeline(ctx, append([][]string{{"INFO", "server"}}, requests...)...)
-	info, err := parseInfo(replies[0])
-	if err == nil && info["run_id"] != s.runID {
+	replies := s.pipeline(ctx, append(slices.Clip(requests), []string{"INFO", "server"}, []string{"INFO", "replication"})...)
+	server, err := parseInfo(replies[len(requests)])
+	replication, roleErr := parseInfo(replies[len(requests)+1])
+	switch err = cmp.Or(err, roleErr); {
+	case err != nil:
+	case server["run_id"] != s.runID:
 		err = s.expectCluster(ctx)
+	case !s.isPicket && replication["role"] != s.role: // It may have another master's data by now.
+		err = errSourceChanged
 	}
-	return replies[1:], err
+	return replies[:len(requests)], err
 }

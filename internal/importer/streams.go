@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -89,7 +90,7 @@ func (s *shard) addStreamInfo(ctx context.Context, c *contents) error {
 	}
 	info, err := s.do(ctx, "XINFO", "STREAM", c.key).AsMap()
 	if reply, ok := errors.AsType[*rueidis.RedisError](err); ok && strings.Contains(reply.Error(), "no such key") {
-		return errVanished
+		return cmp.Or(s.checkAbsence(ctx), errVanished)
 	} else if err != nil {
 		return err
 	}

@@ -127,6 +127,12 @@ func (t *touches) removedEarly(name string, r record) bool {
 	return slices.ContainsFunc(t.early[name], func(gone removal) bool { return gone.isEarly(r) })
 }
 
+func (t *touches) hasMissedNothing() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.missed == nil
+}
+
 func (t *touches) cursors() []client.Cursor {
 	t.mu.Lock()
 	defer t.mu.Unlock()

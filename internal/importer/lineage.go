@@ -1,0 +1,124 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// An address says nothing of the data behind it: another Redis may answer there, or the same one with an empty or old
+// disk. So a source counts as the one that was read before only on evidence: its lineage, its keys, or the user's word.
+
+// history is where one server's data comes from, and how far it has got.
+type history struct {
+	Process string `json:"process"`
+	// Stream is its replication ID, and Offset its place there.
+	Stream  string `json:"stream"`
+	Offset  int64  `json:"offset"`
+	Evicted int64  `json:"evicted"`
+	// parent is the stream that it followed before it was promoted, and partedAt the first offset that it lacks of that.
+	parent   string
+	partedAt int64
+}
+
+func historyOf(process string, info map[string]string) history {
+	h := history{Process: process, Stream: info["master_replid"], Offset: integer(info["master_repl_offset"]), Evicted: integer(info["evicted_keys"])}
+	if strings.Trim(info["master_replid2"], "0") != "" {
+		h.parent, h.partedAt = info["master_replid2"], integer(info["second_repl_offset"])
+	}
+	return h
+}
+
+// integer reads a number of INFO, which is 0 if the server gives none.
+func integer(text string) int64 {
+	n, _ := strconv.ParseInt(text, 10, 64)
+	return n
+}
+
+// continues reports whether only clients' writes and deadlines lie between the two.
+func (now history) continues(then history) bool {
+	if now.Process == then.Process && now.Evicted > then.Evicted || now.Process != then.Process && now.Evicted > 0 {
+		return false
+	} else if now.parent != "" && now.parent == then.Stream {
+		return now.partedAt > then.Offset
+	}
+	// A master takes a new stream, with no parent, when its first replica comes.
+	return now.Process == then.Process && (now.Stream == then.Stream || now.parent == "")
+}
+
+// lineage has the history of each of a source's masters.
+type lineage []history
+
+// continues reports whether each of the earlier masters has an heir.
+func (now lineage) continues(then lineage) bool {
+	for _, earlier := range then {
+		if !slices.ContainsFunc(now, func(h history) bool { return h.continues(earlier) }) {
+			return false
+		}
+	}
+	return len(then) > 0
+}
+
+// id is how the user vouches for a source. It changes with each restart or eviction, so their word covers no later loss.
+func (now lineage) id() string {
+	sum := xxhash.New()
+	for _, h := range now {
+		fmt.Fprintln(sum, h.Process, h.parent, h.Evicted)
+	}
+	return fmt.Sprintf("%016x", sum.Sum64())
+}
+
+func (o *Options) takesForSame(src *source, earlier lineage) bool {
+	return src.lineage.continues(earlier) || o.SameSource == src.lineage.id()
+}
+
+func (o *Options) unproved(src *source, difference string) error {
+	return refuse("the source may not be the one that %s is of: it is another Redis, or has restarted, evicted keys or lost writes in a failover, "+
+		"and %s. If its data is the right one, run this again with --same-source %s. For another Redis, use another --dir",
+		o.Dir, difference, src.lineage.id())
+}
+
+// proveByKeys fails unless the source has every key that was brought, as it was brought, but for what has run out.
+func (f *follower) proveByKeys(ctx context.Context, src *source) error {
+	room, fromLedger := newRoom(f.Parallel), pass{id: rand.Uint64(), ledger: f.ledger, row: row(rowRecord, "")}
+	for !fromLedger.isOver() {
+		keys, err := fromLedger.next(ctx, f.Parallel)
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(keys, func(a, b string) int { return strings.Compare(src.shardOf(a).addr, src.shardOf(b).addr) })
+		err = room.each(len(keys), func(start, end int) func(int, *place) error {
+			firsts := src.beginReads(ctx, keys[start:end])
+			return func(i int, p *place) error { return f.expectAsBrought(ctx, src, firsts[i-start], p) }
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *follower) expectAsBrought(ctx context.Context, src *source, first beginning, p *place) error {
+	r, err := f.ledger.get(f.Rewrite.apply(first.key))
+	if err != nil || r.claim != brought {
+		return err
+	}
+	found, err := src.shardOf(first.key).read(ctx, first, p.mayGrow)
+	if err == errVanished || errors.As(err, new(unfit)) {
+		found = nil
+	} else if err != nil {
+		return err
+	}
+	by, possible := r.after.becomes(found, timedFields(r.timed))
+	if !possible || by > time.Now().Add(clockLeeway).UnixMilli() {
+		return f.unproved(src, fmt.Sprintf("keys such as %.100q would now be deleted or overwritten in Picket", first.key))
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// restartRedis brings the source back at its address, empty unless the flags name its folder.
+func (s *sides) restartRedis(flags ...string) {
+	s.run(s.redis, "CONFIG SET port 6389")
+	s.redis.ShutdownNoSave(s.Context())
+	s.redis = s.startRedis("6380", flags...)
+}
+
+// startReplica returns once it has the key "wallet".
+func (s *sides) startReplica(port, masterPort string) *redis.Client {
+	replica := s.startRedis(port, "--replicaof", s.host, masterPort, "--replica-announce-ip", s.host, "--repl-diskless-sync-delay", "0")
+	s.await(func() bool { return replica.Exists(s.Context(), "wallet").Val() == 1 })
+	return replica
+}
+
+// idIn returns the ID that a refusal offers for --same-source.
+func (s *sides) idIn(err error) string {
+	s.Helper()
+	found := regexp.MustCompile(`--same-source (\w+)`).FindStringSubmatch(fmt.Sprint(err))
+	if found == nil || !errors.As(err, new(Refusal)) {
+		s.Fatalf("got %v", err)
+	}
+	return found[1]
+}
+
+// expectUnproved waits for the follower to give up, with Picket as it was.
+func (f *following) expectUnproved(want map[string]string) (id string) {
+	f.Helper()
+	f.await(func() bool {
+		ended := f.ended.Load()
+		f.expectInPicket(want)
+		return ended
+	})
+	_, err := f.stop()
+	return f.idIn(err)
+}
+
+func TestAnEmptyRedisDeletesNothingUntilTheUserVouchesForIt(t *testing.T) {
+	s := newSides(t)
+	s.Replace = true
+	s.run(s.redis, "MSET wallet 1 bag 1")
+	f := s.follow()
+	for range 2 { // The user's word covers only one restart.
+		f.reach(Safe)
+		want := s.dump(s.redis)
+		s.expectInPicket(want)
+		s.restartRedis()
+		s.SameSource = f.expectUnproved(want)
+		s.run(s.redis, "SET wallet 2")
+		f = s.follow()
+	}
+}
+
+func TestARestartedRedisIsKnownByItsKeys(t *testing.T) {
+	dir := t.TempDir()
+	s := newSides(t, "--dir", dir)
+	s.run(s.redis, "SET wallet 1", "HSET bag sword 1", "EXPIRE bag 9000", "SAVE")
+	f := s.follow()
+	f.reach(Safe)
+	s.restartRedis("--dir", dir)
+	f.reach(Safe)
+	s.run(s.redis, "SET wallet 2")
+	f.reach(Safe)
+	want := s.dump(s.redis)
+	s.restartRedis("--dir", dir) // Its file lacks that write.
+	f.expectUnproved(want)
+}
+
+func TestARedisThatWasSplitOffDeletesNothing(t *testing.T) {
+	s := newSides(t, "--repl-diskless-sync-delay", "0")
+	s.run(s.redis, "MSET wallet 1 american 1")
+	america := s.startReplica("6381", "6380")
+	s.run(america, "REPLICAOF NO ONE", "DEL wallet")
+	s.run(s.redis, "DEL american")
+	s.unusedReplicas = []string{"earlier", america.Options().Addr}
+	f := s.follow()
+	f.reach(Safe)
+	f.stop()
+	s.Source.InitAddress = []string{america.Options().Addr}
+	s.follow().expectUnproved(s.dump(s.redis))
+
+	s.Dir = t.TempDir()
+	s.follow().reach(Safe)
+	s.expectInPicket(s.dump(s.redis, america))
+}
+
+func TestAKeyHasGoneOnlyOnTheWordOfTheSameMaster(t *testing.T) {
+	s := newSides(t)
+	for _, mishap := range []func(){func() { s.restartRedis() }, func() { s.run(s.redis, "REPLICAOF "+s.host+" 6381") }} {
+		src, err := openSource(t.Context(), s.Source)
+		must(t, err)
+		defer src.close()
+		mishap()
+		s.await(func() bool { return src.shards[0].do(t.Context(), "PING").Error() == nil })
+		if err := src.beginReads(t.Context(), []string{"wallet"})[0].err; err != errSourceChanged {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestAnEmptyRedisDoesNotFinishAnImport(t *testing.T) {
+	s := newSides(t)
+	s.repeat(s.redis, wallets, "'SET', 'wallet' .. i, 100")
+	s.interruptAfterAPage()
+	s.restartRedis()
+	var id string
+	for range 2 {
+		_, err := Run(t.Context(), s.Options)
+		id = s.idIn(err)
+	}
+	s.SameSource = id
+	s.finish()
+}

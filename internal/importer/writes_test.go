@@ -1,0 +1,53 @@
+package importer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+func TestAWriteThatLeavesNoTraceEndsTheQuiet(t *testing.T) {
+	s := newSides(t)
+	s.run(s.redis, "SET wallet 1", "COPY wallet idle DB 1")
+	f := s.follow()
+	for _, calls := range []string{
+		"redis.call('SET', 'lock', 1) redis.call('DEL', 'lock')",
+		"redis.call('INCR', 'wallet') redis.call('DECR', 'wallet')",
+		"redis.call('HINCRBY', 'rate', 'n', 1) redis.call('PEXPIRE', 'rate', 900)",
+		"redis.call('HINCRBY', 'rate', 'n', 1) redis.call('PEXPIRE', 'rate', 900)",
+	} {
+		f.reach(Safe)
+		before := time.Now()
+		must(t, s.redis.Eval(t.Context(), calls+" return 0", nil).Err())
+		if status := f.reach(Safe); status.Through.Add(-status.QuietFor).Before(before) {
+			t.Errorf("%s is not counted: %v", calls, status)
+		}
+	}
+}
+
+func TestAPlainImportFailsIfTheSourceIsWrittenTo(t *testing.T) {
+	s := newSides(t)
+	s.run(s.redis, "SET wallet 1")
+	other := redis.NewClient(&redis.Options{Addr: s.redis.Options().Addr, DB: 1})
+	defer other.Close()
+	for _, writer := range []*redis.Client{s.redis, other} {
+		s.Progress = func(_, _ int64) { writer.Incr(t.Context(), "wallet") }
+		s.OtherWriters = writer == other
+		if _, err := Run(t.Context(), s.Options); s.OtherWriters && err != nil || !s.OtherWriters && !errors.As(err, new(Refusal)) {
+			t.Errorf("with other writers %t: %v", s.OtherWriters, err)
+		}
+	}
+}
+
+func TestAWriteBetweenTwoRunsHidesNoKey(t *testing.T) {
+	s := newSides(t)
+	s.repeat(s.redis, wallets, "'SET', 'wallet' .. i, 100")
+	s.interruptAfterAPage()
+	stale := s.picket.DBSize(t.Context()).Val()
+	s.repeat(s.redis, 2*wallets, "'SET', 'wallet' .. i, 500")
+	if got := s.finish().Counts; got != (Counts{Copied: 2*wallets - stale, Present: stale, Differing: stale}) {
+		t.Errorf("%d keys are stale, and the import came to %+v", stale, got)
+	}
+}
