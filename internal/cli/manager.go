@@ -34,7 +34,7 @@ func (c *ManagerCommand) RunOn(ctx context.Context, plain transport.Network) (er
 			return err
 		}
 	}
-	network, err := c.secure(c.Listen, c.Peers[c.Name], c.relayed(plain))
+	network, err := c.secure(c.Listen, c.Peers[c.Name], len(c.Peers) == 1, c.relayed(plain))
 	if err != nil {
 		return err
 	}

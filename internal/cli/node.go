@@ -86,7 +86,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	if err != nil {
 		return err
 	}
-	network, err := c.secure(c.Listen, addr, c.relayed(env.Network))
+	network, err := c.secure(c.Listen, addr, false, c.relayed(env.Network))
 	if err != nil {
 		return err
 	}

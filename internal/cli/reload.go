@@ -39,7 +39,7 @@ func (h hangups) reload(network transport.Network, users *auth.Users, logger *sl
 				logger.Error("cannot reload the credentials, so the old ones stay in use", "error", err)
 			} else {
 				certificate := secure.Credentials.Certificate()
-				logger.Info("reloaded the credentials", "issuer", certificate.Issuer.CommonName, "expires", certificate.NotAfter)
+				logger.Info("reloaded the credentials", "issuer", certificate.Issuer.CommonName, "expires", secure.Credentials.Expiry())
 			}
 		}
 		if users != nil {

@@ -23,7 +23,8 @@ type serverSecurity struct {
 const renewalWarning = 30 * 24 * time.Hour
 
 // secure returns the network of a process that is to listen on an address, and is known by another.
-func (f serverSecurity) secure(listen listenAddr, advertised string, plain transport.Network) (transport.Network, error) {
+// A sole manager may be reached by a name that it was never told, so its certificate need not cover that address.
+func (f serverSecurity) secure(listen listenAddr, advertised string, soleManager bool, plain transport.Network) (transport.Network, error) {
 	if f.Certs == "" {
 		return plain, f.allowOpen(listen, "--certs", "forge views and entries")
 	}
@@ -32,9 +33,13 @@ func (f serverSecurity) secure(listen listenAddr, advertised string, plain trans
 		return nil, err
 	}
 	host, _, _ := net.SplitHostPort(advertised)
-	credentials.Serves(host)
-	if expiry := credentials.Certificate().NotAfter; time.Until(expiry) < renewalWarning {
-		slog.Warn("the certificate expires soon; issue a new one and send SIGHUP", "expires", expiry)
+	if err := credentials.Serves(host); err != nil && soleManager {
+		slog.Warn("nobody can connect by this address, since the certificate does not cover it", "address", advertised, "error", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("the credentials in %s would let nobody connect: %w; make them with `picket certs server`", f.Certs, err)
+	}
+	if expiry := credentials.Expiry(); time.Until(expiry) < renewalWarning {
+		slog.Warn("the certificate, or its CA's, expires soon; issue a new one and send SIGHUP", "expires", expiry)
 	}
 	return transport.TLS{Inner: plain, Credentials: credentials}, nil
 }

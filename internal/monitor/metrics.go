@@ -50,9 +50,9 @@ func (m Metrics) Histogram(name, help string, bounds []time.Duration, counts []u
 func (m Metrics) Certificate(network transport.Network) {
 	remaining := math.Inf(1)
 	if secure, ok := network.(transport.TLS); ok {
-		remaining = time.Until(secure.Credentials.Certificate().NotAfter).Seconds()
+		remaining = time.Until(secure.Credentials.Expiry()).Seconds()
 	}
-	m.Gauge("certificate_remaining_seconds", "Time until this process's certificate expires.", remaining)
+	m.Gauge("certificate_remaining_seconds", "Time until this process's certificate, or its CA's, expires.", remaining)
 }
 
 func describe(name, help string, labels []string) *prometheus.Desc {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/textfile"
 )
@@ -60,6 +61,7 @@ type Credentials struct {
 type identity struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
+	expiry      time.Time
 }
 
 // LoadAuthorities reads a file of CA certificates.
@@ -121,11 +123,13 @@ func (c *Credentials) Reload() error {
 	return nil
 }
 
-// Serves says where others reach this process. Reload then gives up no certificate that is good for that host for one that is not.
-func (c *Credentials) Serves(host string) {
+// Serves says where others reach this process, and returns why they would refuse its certificate there, if they would.
+// Reload then gives up no certificate that is good for that host for one that is not.
+func (c *Credentials) Serves(host string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.host = host
+	return c.current.Load().serves(host)
 }
 
 func (c *identity) serves(host string) error {
@@ -155,13 +159,22 @@ func loadIdentity(dir string, roles []Role) (c *identity, err error) {
 		}
 		intermediates.AddCert(intermediate)
 	}
-	_, err = c.certificate.Leaf.Verify(x509.VerifyOptions{
+	chains, err := c.certificate.Leaf.Verify(x509.VerifyOptions{
 		Roots: c.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	for _, chain := range chains { // Any one will do, and each ends with the first of its certificates.
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(c.expiry) {
+			c.expiry = first.NotAfter
+		}
+	}
 	return c, err
 }
 
 // Certificate returns the holder's own certificate.
 func (c *Credentials) Certificate() *x509.Certificate { return c.current.Load().certificate.Leaf }
+
+// Expiry returns when the holder's certificate ends, or a CA's that it rests on.
+func (c *Credentials) Expiry() time.Time { return c.current.Load().expiry }
 
 // ForClients configures a node's client ports. Clients prove themselves with AUTH.
 func (c *Credentials) ForClients() *tls.Config {
