@@ -2,9 +2,11 @@ package command
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 	"strconv"
 
+	"github.com/tallow-arcade/picket/internal/acl"
 	"github.com/tallow-arcade/picket/internal/glob"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -18,6 +20,8 @@ const (
 	defaultPage = 10
 	maxPage     = 1000
 	maxPageSize = 4 << 20
+	// maxHidden is how many keys a page passes over that its user may not read.
+	maxHidden = 10_000
 	// wholeCollection is the largest collection that is returned at once, whatever
 	// COUNT says. Callers have come to rely on Redis doing so.
 	wholeCollection = 128
@@ -29,6 +33,8 @@ type Scan struct {
 	Cursor uint64
 	// End, unless it is 0, is the cursor before which Page stops. A chain may hold rows beyond the slots that it serves.
 	End uint64
+	// Visible are the keys that its user may read, or nil for all.
+	Visible *acl.Keys
 
 	count    int
 	pattern  []byte // nil for any
@@ -96,7 +102,12 @@ func (s Scan) Page(state kv.Reader) (names [][]byte, next uint64) {
 	var keys [][]byte
 	pager := pager{left: s.count}
 	state.Keys(appendKeyPlace(nil, s.Cursor), func(key []byte) bool {
-		if place := keyPlace(key); s.End != 0 && place >= s.End || !pager.admit(place) {
+		switch place := keyPlace(key); {
+		case s.End != 0 && place >= s.End:
+			return false
+		case !s.Visible.Allow(key[keyPrefixLen:], acl.Read):
+			return pager.passOver(place)
+		case !pager.admit(place):
 			return false
 		}
 		if matched, _ := s.match(key[keyPrefixLen:], &pager); matched {
@@ -181,10 +192,11 @@ func (c collection) scan(out, cursor []byte, options [][]byte, show parts) []byt
 
 // pager decides where a page ends.
 type pager struct {
-	left int    // names that the page still has room for
-	size int    // its bytes so far
-	last uint64 // the place of the latest one
-	next uint64 // the next page's cursor, or 0 if there is none
+	left   int    // names that the page still has room for
+	hidden int    // keys that it has passed over
+	size   int    // its bytes so far
+	last   uint64 // the place of the latest one
+	next   uint64 // the next page's cursor, or 0 if there is none
 }
 
 // fill counts bytes toward the page's size.
@@ -192,6 +204,18 @@ func (p *pager) fill(bytes int) {
 	if p.size += bytes; p.size > maxPageSize {
 		p.left = 0
 	}
+}
+
+// passOver is admit for a key that the user may not read, which takes no room. A place is a name's hash,
+// so a page that ends at such a key gives the roundest cursor that lies after the key before.
+func (p *pager) passOver(place uint64) bool {
+	if p.hidden >= maxHidden && place != p.last {
+		spare := bits.Len64(place^p.last) - 1
+		p.next = place >> spare << spare
+		return false
+	}
+	p.hidden, p.last = p.hidden+1, place
+	return true
 }
 
 func (p *pager) admit(place uint64) bool {

@@ -70,10 +70,10 @@ func tagScan(x *execution, c call, _ Protocol, out []byte) []byte {
 	var names [][]byte
 	pager := pager{left: s.count}
 	x.tagKeys(tagOf(c.key()), from, func(key []byte) bool {
-		if !pager.admit(keyPlace(key)) {
+		if !x.mayRead(key) {
+			return pager.passOver(keyPlace(key))
+		} else if !pager.admit(keyPlace(key)) {
 			return false
-		} else if !x.mayRead(key) {
-			return true
 		}
 		matched, work := s.match(key[keyPrefixLen:], &pager)
 		if x.compute(work); matched {

@@ -13,7 +13,7 @@ import (
 // connections returns the clients', oldest first.
 func (s *Server) connections() (all []redis.Connection) {
 	s.forEachConn(func(c *conn) {
-		if !c.fromNode && c.stopping.Err() == nil {
+		if !c.fromNode && (c.stopping.Err() == nil || c.session.Revoked()) {
 			all = append(all, redis.Connection{Usage: c.meter.Published(), Cut: c.cut})
 		}
 	})

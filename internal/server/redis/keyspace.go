@@ -162,6 +162,7 @@ func (s *Session) page(covers coverage, args ...[]byte) (next uint64, names [][]
 	if err != nil {
 		return 0, nil, err
 	}
+	scan.Visible = cmp.Or(s.rules, s.Sender).Keys()
 	layout := s.node.Map().Layout()
 	for i := layout.Index(scan.Slot()); scan.Cursor == command.CursorAt(layout[i].First) && !covers(layout[i].Range); i++ {
 		if scan.Cursor = cursorAfter(layout[i].Range); scan.Cursor == 0 {
@@ -175,7 +176,7 @@ func (s *Session) page(covers coverage, args ...[]byte) (next uint64, names [][]
 		m := s.node.Map()
 		moving := err == errSlotsMoving || m.ChainOf(scan.Slot()) != id || m.MoveOf(scan.Slot()) != nil
 		if err == nil || redirected || !moving || !s.pauseForMove() {
-			return next, s.readable(names), err
+			return next, s.readable(names), err // A member of an earlier release gives every name.
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
 )
@@ -103,7 +104,11 @@ func (s *Session) ask(node, subcommand string, args [][]byte) ([]byte, error) {
 		s.node.pageLinks.noteSilent(node)
 		return nil, err
 	}
-	reply, err := l.exchange(s.node.Started.Add(s.deadline), append([][]byte{[]byte("picket"), []byte(subcommand)}, args...)...)
+	words := append([][]byte{[]byte("picket"), []byte(subcommand)}, args...)
+	if s.rules.Keys() != nil && s.node.Format() >= format.Nine {
+		words = forward.WithUser(s.rules, words)
+	}
+	reply, err := l.exchange(s.node.Started.Add(s.deadline), words...)
 	if err == nil {
 		s.node.pageLinks.keep(l)
 	}

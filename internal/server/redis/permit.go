@@ -13,6 +13,9 @@ import (
 
 // Every request of a client passes Permit or permitOwn.
 
+// errRevoked asks for a retry, since a user whose rules have changed can log in again.
+const errRevoked redisError = "UNAVAILABLE this connection's user has been removed or changed; connect again"
+
 // User returns who has logged in, or nil if the node has no users.
 func (s *Session) User() *acl.User { return s.rules }
 
@@ -21,6 +24,8 @@ func (s *Session) Permit(request *command.Request, sent [][]byte) error {
 	switch write := request.IsWrite(); {
 	case !s.LoggedIn():
 		return ErrNoAuth
+	case s.Revoked():
+		return errRevoked
 	case write && s.access == auth.ReadOnly:
 		return acl.ErrCommand(s.user, string(bytes.ToLower(sent[0])))
 	case s.caching && !write:
@@ -58,6 +63,8 @@ func (s *Session) permitOwn(c *Command, words [][]byte) error {
 	name, c := c.resolve(words)
 	if c == nil || c.beforeAuth {
 		return nil
+	} else if s.Revoked() {
+		return errRevoked
 	} else if err := s.rules.Permit("", name); err != nil {
 		return err
 	}
