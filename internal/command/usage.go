@@ -3,6 +3,7 @@ package command
 import (
 	"errors"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -40,7 +41,7 @@ func (r *Request) FirstKey() []byte {
 }
 
 // memorySpec is apart from specs, whose replies are those of Redis.
-var memorySpec = spec{name: "memory", args: "vk", more: "vv", single: memoryUsage}
+var memorySpec = spec{name: "memory", args: "vk", more: "vv", since: format.Nine, single: memoryUsage}
 
 func init() { specByName.add(&memorySpec) }
 
