@@ -11,6 +11,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 )
 
@@ -22,8 +23,9 @@ type keepsake struct {
 	t         *testing.T
 	conn      *redis.Client
 	questions []question
-	lapsed    []string // keys whose deadlines pass in a moment
-	lasting   bool     // it must outlast the cluster's request-retention, so it has no UUIDv7
+	lapsed    []string     // keys whose deadlines pass in a moment
+	lasting   bool         // it must outlast the cluster's request-retention, so it has no UUIDv7
+	level     format.Level // of the cluster that stores it, if that allows more kinds
 }
 
 // question is a request that changes nothing, or nothing more, and its answer.
@@ -88,7 +90,30 @@ func (k *keepsake) add(name string) {
 		k.addValues(p)
 		k.addCollections(p)
 		k.addReceipts(p, fmt.Sprintf("{%s:%d}", name, n+10))
+		if k.level >= format.Nine {
+			k.addKindsOfFormat9(p, fmt.Sprintf("{%s:%d}", name, n+20), fmt.Sprint(name, n))
+		}
 	}
+}
+
+func (k *keepsake) addKindsOfFormat9(p, friend, function string) {
+	for _, size := range []int{3, 3000} {
+		board, scores := fmt.Sprint(p, "board", size), []any{}
+		for i := range size {
+			scores = append(scores, i*i, fmt.Sprint("m", i))
+		}
+		k.write("", "ZADD "+board, scores...)
+		k.note("[[m0 0] [m1 1] [m2 4]", "ZRANGE "+board+" 0 -1 WITHSCORES")
+		k.note("2", "ZRANK "+board+" m2")
+	}
+	const code = "#!lua name=%s\nredis.register_function('%[1]s', function(keys) return redis.call('INCR', keys[1]) end)"
+	k.write(function, "FUNCTION LOAD REPLACE", fmt.Sprintf(code, function))
+	k.note("[map[", "FUNCTION LIST WITHCODE LIBRARYNAME "+function)
+	k.note("[1]", "TXN "+p+" pull 4 FCALL "+function+" 1 "+p+"pulls")
+	k.note("1", "GET "+p+"pulls")
+	k.write("", "HSET "+p+"gear sword sharp")
+	k.note("DONE", "TRANSFER "+p+" trade 5 HMOVE "+p+"gear "+friend+"gear sword sharp")
+	k.note("sharp", "HGET "+friend+"gear sword")
 }
 
 func (k *keepsake) addValues(p string) {

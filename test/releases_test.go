@@ -27,7 +27,8 @@ const (
 	releaseOfFormat5 = "2f1bb0c"
 	releaseOfFormat6 = "283f004"
 	releaseOfFormat7 = "24e875b"
-	lastRelease      = "f1a3a4a"
+	lastRelease      = "f1a3a4a" // of format 8, the oldest that can run beside this one
+	releaseOfFormat9 = "07516e4a"
 )
 
 //ci:long
@@ -42,6 +43,17 @@ func TestDataOfFormat7OpensWhole(t *testing.T) { testDataOf(t, releaseOfFormat7)
 //ci:long
 func TestDataOfFormat8OpensWhole(t *testing.T) { testDataOf(t, lastRelease) }
 
+//ci:long
+func TestDataOfFormat9OpensWhole(t *testing.T) { testDataOf(t, releaseOfFormat9) }
+
+// levelOf returns the format at which this release finds a cluster that an earlier one has made.
+func levelOf(commit string) format.Level {
+	if commit == releaseOfFormat9 {
+		return format.Nine
+	}
+	return 8
+}
+
 // twoChains share no node, so that either can be down while the other takes writes.
 var twoChains = cluster.Config{Nodes: 4, Settings: view.Settings{Chains: 2, Replicas: 2}}
 
@@ -53,7 +65,7 @@ func testDataOf(t *testing.T, commit string) {
 	config, installed := twoChains, old
 	config.Prepare = func(p *cluster.Process) { p.Argv[0] = installed }
 	c := clustertest.StartRelease(t, commit, config)
-	k := &keepsake{t: t, conn: plain(t, c)}
+	k := &keepsake{t: t, conn: plain(t, c), level: levelOf(commit)}
 	k.add("tables")
 	for _, p := range c.Processes() { // A node that is stopped leaves its data in its tables.
 		must(t, p.Stop())
@@ -74,7 +86,7 @@ func testDataOf(t *testing.T, commit string) {
 	t.Run("folders", func(t *testing.T) {
 		installed = clustertest.Binary(t)
 		restartOn(t, c, installed)
-		expectFormat(t, c, 8)
+		expectFormat(t, c, levelOf(commit))
 		throughUpgrade(t, c, func() {
 			k.expectIn(t, c)
 			gift.expectDone(t, c)
@@ -140,7 +152,7 @@ func restartOn(t *testing.T, c *cluster.Cluster, binary string) {
 	awaitWell(t, binary, c)
 }
 
-// throughUpgrade checks the data at format 8, after `picket upgrade`, and after a crash that follows.
+// throughUpgrade checks the data as it is, after `picket upgrade`, and after a crash that follows.
 func throughUpgrade(t *testing.T, c *cluster.Cluster, check func()) {
 	t.Helper()
 	check()
@@ -217,15 +229,19 @@ func (g pendingGift) expectDone(t *testing.T, c *cluster.Cluster) {
 	awaitAnswer(t, conn, "7", "GET "+g.away+"wallet")
 }
 
-// The last release's own load generator runs beside this one's client, and neither may lose or repeat a write (U1 to U3).
-//
 //ci:cores 6
-func TestRollFromTheLastRelease(t *testing.T) {
+func TestRollFromTheLastRelease(t *testing.T) { testRollFrom(t, lastRelease) }
+
+//ci:cores 6
+func TestRollFromFormat9(t *testing.T) { testRollFrom(t, releaseOfFormat9) }
+
+// testRollFrom runs a release's own load generator beside this one's client, and neither may lose or repeat a write (U1 to U3).
+func testRollFrom(t *testing.T, commit string) {
 	t.Parallel()
-	old, this := clustertest.ReleaseBinary(t, lastRelease), clustertest.Binary(t)
+	old, this := clustertest.ReleaseBinary(t, commit), clustertest.Binary(t)
 	// With that retention the heads log their running time every few seconds (F4), so the last release meets such entries.
-	c := clustertest.StartRelease(t, lastRelease, cluster.Config{Settings: view.Settings{Chains: 2, RequestRetention: 2 * time.Minute}})
-	k := &keepsake{t: t, conn: plain(t, c), lasting: true}
+	c := clustertest.StartRelease(t, commit, cluster.Config{Settings: view.Settings{Chains: 2, RequestRetention: 2 * time.Minute}})
+	k := &keepsake{t: t, conn: plain(t, c), lasting: true, level: levelOf(commit)}
 	k.add("before")
 	ledger, finishBench := newLedger(t, c), startBenchOf(t, old, c)
 	step := func(name string, events func()) {
@@ -251,7 +267,7 @@ func TestRollFromTheLastRelease(t *testing.T) {
 	}
 	step("halfway", func() { install(this, slices.Concat(c.Managers()[:2], c.Nodes()[:3])...) })
 	step("forward", func() { install(this, slices.Concat(c.Managers()[2:], c.Nodes()[3:])...) })
-	expectFormat(t, c, 8)
+	expectFormat(t, c, levelOf(commit))
 	step("back", func() { install(old, c.Processes()...) })
 	step("again", func() { install(this, slices.Concat(c.Nodes(), c.Managers())...) })
 	if result := finishBench(); !result.Ledger.Correct || result.Writes.Count == result.Writes.Failed {
@@ -259,6 +275,9 @@ func TestRollFromTheLastRelease(t *testing.T) {
 	}
 	step("upgraded", func() { picket(t, c, "upgrade") })
 	expectFormat(t, c, format.Known.Newest)
+	if levelOf(commit) == format.Known.Newest { // That release can still be rolled back to.
+		return
+	}
 	for _, p := range []*cluster.Process{c.Nodes()[0], c.Managers()[0]} {
 		must(t, p.Stop())
 		expectRefusalOf(t, old, "this release is too old", p.Argv[1:]...)
