@@ -139,6 +139,8 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 		return errors.New("that backup is partial or of an earlier release, so no archive can go on from it; choose a new folder")
 	case m.Settings.Cluster != c.settings.Cluster:
 		return errors.New("that backup is of another cluster; choose a new folder")
+	case m.misreads(c.settings):
+		return errUnlistedMove
 	case m.Encrypted != (len(c.Recipients) > 0):
 		return errors.New("give --encrypt-to if that backup was encrypted, and only then")
 	case slices.ContainsFunc(m.Keys, func(key string) bool { return !slices.Contains(keyNames(c.Recipients), key) }):

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,7 +111,16 @@ func (f *follower) advanceChain(ctx context.Context, id view.ChainID, to view.Po
 	if !errors.Is(err, errFellOff) || f.status.Load().Settings.FirstChains == 0 {
 		return err
 	}
-	err = f.retry(ctx, id, func(members []string, attempt int) error {
+	err = f.renew(ctx, id)
+	if err == nil && to != (view.Position{}) {
+		return errMoving
+	}
+	return err
+}
+
+// renew has a new snapshot take the place of a chain's files.
+func (f *follower) renew(ctx context.Context, id view.ChainID) error {
+	return f.retry(ctx, id, func(members []string, attempt int) error {
 		saved, err := f.save(ctx, members[attempt%len(members)], id, int(time.Now().UnixMilli()))
 		if err == nil {
 			saved.renewed = true
@@ -118,10 +128,23 @@ func (f *follower) advanceChain(ctx context.Context, id view.ChainID, to view.Po
 		}
 		return err
 	})
-	if err == nil && to != (view.Position{}) {
-		return errMoving
+}
+
+// misread returns the chains whose slots an earlier cut has listed wrongly. Their files have been brought past an instant
+// at which the map had other slots for them, and had no step of a move on the way.
+func (f *follower) misread(before *control.Status) []view.ChainID {
+	if before.Leader == "" || !before.Reshaped() {
+		return nil
 	}
-	return err
+	mapped := map[view.ChainID]view.Range{}
+	for _, share := range before.Layout() {
+		mapped[share.Chain] = share.Range
+	}
+	return slices.DeleteFunc(f.active(), func(id view.ChainID) bool {
+		slots, any := mapped[id]
+		believed := f.filesOf(id).tenure
+		return !believed.listed || believed.is(slots, any)
+	})
 }
 
 func (f *follower) storeChanges(ctx context.Context, id view.ChainID, files *followed, to view.Position) error {
@@ -155,7 +178,7 @@ func (f *follower) storeChanges(ctx context.Context, id view.ChainID, files *fol
 // advanceToCut makes one attempt to bring all chains to one instant. It returns a time just after that, and a Manifest's Layout.
 func (f *follower) advanceToCut(ctx context.Context) (time.Time, view.Layout, error) {
 	f.admit()
-	chains := f.active()
+	chains, before := f.active(), f.status.Load()
 	cut, err := f.findCut(ctx, chains)
 	if err != nil {
 		return time.Time{}, nil, err
@@ -166,6 +189,9 @@ func (f *follower) advanceToCut(ctx context.Context) (time.Time, view.Layout, er
 	}
 	if err != nil {
 		return at, nil, err
+	}
+	if misread := f.misread(before); len(misread) > 0 {
+		return at, nil, cmp.Or(eachChain(ctx, misread, f.Parallel, f.renew), errMoving)
 	}
 	layout, err := f.claimedLayout()
 	return at, layout, err

@@ -191,9 +191,23 @@ func (s *source) scan(ctx context.Context, id view.ChainID, use func(effects kv.
 		}
 		return pass()
 	}
+	agreement := s.agreementOf(id)
+	read := func(file File, use func(kv.Batch) error) error {
+		var disagrees error // It waits for the file's checksum, since damage would be the truer reason.
+		err := s.scanFile(ctx, id, file, func(effects kv.Batch) error {
+			if disagrees == nil {
+				disagrees = agreement.note(effects)
+			}
+			if disagrees != nil {
+				return ctx.Err()
+			}
+			return use(effects)
+		})
+		return cmp.Or(err, disagrees)
+	}
 	addRows := func(file File) error {
 		rows := command.RowChunker{Size: snapshot.ChunkBytes, Full: add}
-		if err := s.scanFile(ctx, id, file, rows.Add); err != nil {
+		if err := read(file, rows.Add); err != nil {
 			return err
 		}
 		rest, err := rows.Rest()
@@ -207,11 +221,14 @@ func (s *source) scan(ctx context.Context, id view.ChainID, use func(effects kv.
 		if file.isSnapshot() {
 			err = addRows(file)
 		} else {
-			err = s.scanFile(ctx, id, file, add)
+			err = read(file, add)
 		}
 		if err != nil {
 			return err
 		}
+	}
+	if err := agreement.atCut(); err != nil {
+		return err
 	}
 	for _, effects := range s.recentOf(id) {
 		if err := add(effects); err != nil {

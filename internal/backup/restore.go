@@ -269,6 +269,9 @@ func openBoth(ctx context.Context, options Options, location string) (*source, *
 }
 
 func (c *cluster) canTake(m *Manifest) error {
+	if m.misreads(c.settings) {
+		return errUnlistedMove
+	}
 	if m.Settings.RequiredFormat > c.settings.Format {
 		return fmt.Errorf("the backup may have data of format %d, and the cluster uses format %d; run `picket upgrade` on a release that knows it",
 			m.Settings.RequiredFormat, c.settings.Format)

@@ -40,7 +40,7 @@ type Replica interface {
 
 // Serve answers one connection from a command. replicaOf returns nil for a chain that the node lacks.
 // Snapshots go out at the given pace.
-func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.Stream, logger *slog.Logger, managers []string,
+func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store, pace *pacer.Stream, logger *slog.Logger, managers []string,
 	clock *timeofday.Clock, replicaOf func(view.ChainID) Replica) error {
 	var staged stagedTag
 	defer staged.drop()
@@ -58,8 +58,10 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 		}
 		audit(logger, conn, r)
 		var answer reply
-		var err error
-		switch replica := replicaOf(r.Chain); {
+		replica := replicaOf(r.Chain)
+		err := caller.admit(replica)
+		switch {
+		case err != nil:
 		case r.Action == actPurge:
 			answer.Purge, err = purge(ctx, conn, disk, replicaOf)
 		case r.Action == actAcceptTime:
@@ -73,7 +75,7 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 		case replica == nil:
 			err = chain.ErrElsewhere
 		case r.Action == actSnapshot:
-			return sendSnapshot(ctx, conn, pace, replica)
+			return sendSnapshot(ctx, conn, pace, readBy{replica, caller})
 		case r.Action == actPosition:
 			answer.Seq, err = position(ctx, replica)
 		case r.Action == actDigest:
@@ -83,7 +85,7 @@ func Serve(ctx context.Context, conn net.Conn, disk *store.Store, pace *pacer.St
 		case r.Action == actKeep:
 			err = whileWorking(ctx, conn, replica.Disk().KeepDisputed)
 		case r.Action == actChanges:
-			if err := sendChanges(ctx, conn, pace, replica, r); err != nil {
+			if err := sendChanges(ctx, conn, pace, readBy{replica, caller}, r); err != nil {
 				return err
 			}
 			continue

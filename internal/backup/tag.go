@@ -33,6 +33,11 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	}
 	defer s.close()
 	defer c.close()
+	if s.Settings.Cluster != c.settings.Cluster { // Only all of its files can then show which chain had the tag.
+		if err := s.check(ctx, options, nil); err != nil {
+			return nil, unchanged(err)
+		}
+	}
 	slot := command.SlotOfTag(tag)
 	excerpt, err := s.excerpt(ctx, options, s.layout().ChainOf(slot), tag)
 	if err != nil {

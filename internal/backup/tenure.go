@@ -12,6 +12,12 @@ type tenure struct {
 	// moved says that the chain has had a part in some move, and heir is the target of the last.
 	moved bool
 	heir  view.ChainID
+	// listed says that the slots come from a cut's layout, and that no row has told of them since.
+	listed bool
+}
+
+func (t tenure) is(slots view.Range, any bool) bool {
+	return t.any == any && (!any || t.slots == slots)
 }
 
 func (t tenure) has(slot view.Slot) bool { return t.any && t.slots.Has(slot) }
@@ -25,7 +31,7 @@ func firstTenure(id view.ChainID, settings view.Settings) (t tenure) {
 // tenureOf returns a chain's at the backup's cut.
 func (m *Manifest) tenureOf(id view.ChainID) (t tenure) {
 	t.slots, t.any = m.SlotsOf(id)
-	t.moved = m.Layout != nil
+	t.moved, t.listed = m.Layout != nil, true
 	return t
 }
 

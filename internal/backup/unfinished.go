@@ -98,7 +98,7 @@ func (f *follower) writeNote(ctx context.Context, id view.ChainID, saved *follow
 // So it must if the snapshot may have a player who has been erased since, here or on a chain that has got some of its slots.
 func (f *follower) carryOn(ctx context.Context, id view.ChainID) *followed {
 	note, found := f.earlier[id]
-	before := tenure{note.Slots, note.Any, note.Moved, note.Heir}
+	before := tenure{slots: note.Slots, any: note.Any, moved: note.Moved, heir: note.Heir}
 	kept := &followed{ChainFiles: ChainFiles{File: note.File}, tenure: before}
 	if !found || f.storeChanges(ctx, id, kept, view.Position{}) != nil || kept.erased || kept.tenure != before {
 		return nil

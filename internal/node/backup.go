@@ -16,11 +16,16 @@ import (
 const maxOperators = 64
 
 func (n *node) serveOperator(c *cluster, conn net.Conn) error {
+	knows, err := c.mesh.ReadOperatorsHello(conn)
+	if err != nil {
+		return err
+	}
+	caller := backup.Caller{Knows: knows, Settings: func() view.Settings { return n.Map().Settings }}
 	defer n.operators.Add(-1)
 	if n.operators.Add(1) > maxOperators {
 		return errors.New("too many backups, restores and verifications at once")
 	}
-	return backup.Serve(n.ctx, conn, n.store, n.backups, n.Logger, n.session.Managers(), &n.clock, func(id view.ChainID) backup.Replica {
+	return backup.Serve(n.ctx, conn, caller, n.store, n.backups, n.Logger, n.session.Managers(), &n.clock, func(id view.ChainID) backup.Replica {
 		if r := c.replica(id); r != nil {
 			return r
 		}

@@ -67,11 +67,10 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 	if c == nil {
 		return errNotJoined
 	}
-	readHello := c.mesh.ReadHello
 	if purpose == transport.Operator {
-		readHello = c.mesh.ReadOperatorsHello
+		return n.serveOperator(c, conn)
 	}
-	from, err := readHello(conn)
+	from, err := c.mesh.ReadHello(conn)
 	if err != nil {
 		return err
 	}
@@ -91,8 +90,6 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 	case transport.Top:
 		conn.SetDeadline(time.Now().Add(topTimeout))
 		return json.NewEncoder(conn).Encode(n.server.Busiest())
-	case transport.Operator:
-		return n.serveOperator(c, conn)
 	case transport.Wakes:
 		n.wakes.Serve(conn)
 		return nil

@@ -149,31 +149,37 @@ func (m *Mesh) logDial(node, addr string, err error) {
 }
 
 // ReadHello returns the name of the node that dialled.
-func (m *Mesh) ReadHello(conn net.Conn) (string, error) { return m.readHello(conn, false) }
+func (m *Mesh) ReadHello(conn net.Conn) (string, error) {
+	h, err := m.readHello(conn, false)
+	return h.From.Name, err
+}
 
-// ReadOperatorsHello is ReadHello for a command, which need not know the levels after format.Backups.
-func (m *Mesh) ReadOperatorsHello(conn net.Conn) (string, error) { return m.readHello(conn, true) }
+// ReadOperatorsHello returns the newest format that a command knows. It need not know the levels after format.Backups.
+func (m *Mesh) ReadOperatorsHello(conn net.Conn) (format.Level, error) {
+	h, err := m.readHello(conn, true)
+	return h.Knows.Newest, err
+}
 
-func (m *Mesh) readHello(conn net.Conn, operator bool) (string, error) {
+func (m *Mesh) readHello(conn net.Conn, operator bool) (hello, error) {
 	var h hello
 	if err := ReadJSON(conn, &h); err != nil {
-		return "", err
+		return hello{}, err
 	}
 	if h.Cluster != m.Cluster || h.To != m.Self.Name {
-		return "", fmt.Errorf("%s is looking for node %s of cluster %s, but this is %s of cluster %s",
+		return hello{}, fmt.Errorf("%s is looking for node %s of cluster %s, but this is %s of cluster %s",
 			h.From.Name, h.To, h.Cluster, m.Self.Name, m.Cluster)
 	}
 	if err := format.Known.Check("node "+h.From.Name, h.Requires); err != nil {
-		return "", err
+		return hello{}, err
 	}
 	required := m.requiredFormat()
 	if operator && h.Knows.Newest >= format.Backups {
 		required = min(required, h.Knows.Newest)
 	}
 	if err := h.Knows.Check("the cluster", required); err != nil {
-		return "", fmt.Errorf("refusing %s: %w", h.From.Name, err)
+		return hello{}, fmt.Errorf("refusing %s: %w", h.From.Name, err)
 	}
-	return h.From.Name, m.follow(h)
+	return h, m.follow(h)
 }
 
 func (m *Mesh) requiredFormat() format.Level {

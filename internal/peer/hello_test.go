@@ -90,18 +90,18 @@ func TestACommandThatMeansACopyIsRefused(t *testing.T) {
 
 func TestAnArchiveGoesOnThroughAnUpgrade(t *testing.T) {
 	m := NewMesh(t.Context(), Options{Self: view.NodeInfo{Name: "n1"}, RequiredFormat: func() format.Level { return format.Known.Newest }})
-	admits := func(read func(net.Conn) (string, error), newest format.Level) bool {
+	admits := func(operator bool, newest format.Level) bool {
 		near, far := net.Pipe()
 		defer near.Close()
 		defer far.Close()
 		go WriteJSON(near, hello{To: "n1", Knows: format.Range{Oldest: 5, Newest: newest}})
-		_, err := read(far)
+		_, err := m.readHello(far, operator)
 		return err == nil
 	}
-	if !admits(m.ReadOperatorsHello, format.Backups) {
+	if !admits(true, format.Backups) {
 		t.Error("a command that can read the cluster is refused")
 	}
-	if admits(m.ReadOperatorsHello, format.Backups-1) || admits(m.ReadHello, format.Known.Newest-1) {
+	if admits(true, format.Backups-1) || admits(false, format.Known.Newest-1) {
 		t.Error("a process that is too old is let in")
 	}
 }
