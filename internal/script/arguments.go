@@ -74,6 +74,9 @@ func (m *machine) checkInt(i int) int {
 	return int(max(-most, min(most, truncate(m.checkNumber(i)))))
 }
 
+// checkCInt takes the lowest 32 bits, as Lua does for a function of C.
+func (m *machine) checkCInt(i int) int32 { return int32(truncate(m.checkNumber(i))) }
+
 func (m *machine) optionalInt(i, otherwise int) int {
 	if m.arg(i) == lua.LNil {
 		return otherwise

@@ -14,7 +14,7 @@ const (
 	chunkName = "user_script"
 	// maxTokens bounds the parser's stack and tree.
 	maxTokens = 64 << 10
-	// stepsToCompile is the charge for each byte of a script that is not in the cache.
+	// stepsToCompile is the work for each byte of a script that is not in the cache.
 	stepsToCompile = 8
 	// maxCompiled is about how many bytes the cache may hold.
 	maxCompiled = 32 << 20

@@ -124,7 +124,7 @@ func TestNoScriptRunsLongOrTakesMuchMemory(t *testing.T) {
 		if !strings.HasPrefix(reply, "-ERR script") && !strings.HasPrefix(reply, "-ERR Error compiling") {
 			t.Errorf("%.100s: %.200q", name, reply)
 		}
-		if host.spent > MaxSteps || allocated > mostAllocated {
+		if host.spent > MaxSteps+stepsToCompile*len(source) || allocated > mostAllocated {
 			t.Errorf("%.100s: took %d steps and %d MiB", name, host.spent, allocated>>20)
 		}
 	}

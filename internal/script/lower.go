@@ -362,8 +362,8 @@ func (l *lowerer) expr(expr ast.Expr) ast.Expr {
 			return l.helper("("+e.Operator+")", e.Lhs, e.Rhs)
 		}
 	case *ast.ArithmeticOpExpr:
-		if e.Lhs, e.Rhs = l.single(e.Lhs), l.single(e.Rhs); e.Operator == "%" {
-			return l.helper("(%)", e.Lhs, e.Rhs)
+		if e.Lhs, e.Rhs = l.single(e.Lhs), l.single(e.Rhs); e.Operator == "%" || e.Operator == "^" {
+			return l.helper("("+e.Operator+")", e.Lhs, e.Rhs)
 		}
 	case *ast.LogicalOpExpr:
 		e.Lhs, e.Rhs = l.operand(e.Lhs), l.operand(e.Rhs)

@@ -164,8 +164,7 @@ func (m *machine) end() (reusable bool) {
 
 func (m *machine) run(in Invocation, out []byte) (_ []byte, err error) {
 	if m.program = programs.find(in.Source); m.program == nil {
-		m.steps += stepsToCompile * len(in.Source)
-		if m.report(); m.halted != nil {
+		if m.beforeCompiling(in.Source); m.halted != nil {
 			return out, m.halted
 		} else if m.program, err = programs.compile(in.Source); err != nil {
 			return out, err

@@ -7,19 +7,23 @@ import (
 	"math/rand/v2"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"github.com/tallow-arcade/picket/internal/script/precise"
 )
 
 var mathConstants = map[string]value{"pi": lua.LNumber(math.Pi), "huge": lua.LNumber(math.Inf(1))}
 
 var mathLibrary = map[string]builtin{
 	"abs": unary(math.Abs), "ceil": unary(math.Ceil), "floor": unary(math.Floor), "sqrt": unary(math.Sqrt),
-	"acos": unary(math.Acos), "asin": unary(math.Asin), "atan": unary(math.Atan), "atan2": dyadic(math.Atan2),
-	"cos": unary(math.Cos), "sin": unary(math.Sin), "tan": unary(math.Tan),
+	"acos": costly(unary(precise.Acos)), "asin": costly(unary(precise.Asin)),
+	"atan": costly(unary(precise.Atan)), "atan2": costly(dyadic(precise.Atan2)),
+	"cos": costly(unary(precise.Cos)), "sin": costly(unary(precise.Sin)), "tan": costly(unary(precise.Tan)),
 	"cosh": unary(math.Cosh), "sinh": unary(math.Sinh), "tanh": unary(math.Tanh),
-	"exp": unary(math.Exp), "log": unary(math.Log), "log10": unary(log10), "pow": dyadic(math.Pow),
+	"exp": costly(unary(precise.Exp)), "log": costly(unary(precise.Log)),
+	"log10": costly(unary(precise.Log10)), "pow": costly(dyadic(precise.Pow)),
 	"deg":   unary(func(x float64) float64 { return x / (math.Pi / 180) }),
 	"rad":   unary(func(x float64) float64 { return x * (math.Pi / 180) }),
-	"ldexp": func(m *machine) int { return m.pushNumber(math.Ldexp(m.checkNumber(1), int(int32(m.checkInt(2))))) },
+	"ldexp": func(m *machine) int { return m.pushNumber(math.Ldexp(m.checkNumber(1), int(m.checkCInt(2)))) },
 	"fmod":  (*machine).remainder, "mod": (*machine).remainder,
 	"max": extreme(func(a, b float64) bool { return a > b }),
 	"min": extreme(func(a, b float64) bool { return a < b }),
@@ -36,7 +40,7 @@ var mathLibrary = map[string]builtin{
 	},
 	"random": (*machine).draw,
 	"randomseed": func(m *machine) int {
-		m.random = generator{seeded: true, state: uint64(uint32(m.checkInt(1)))<<16 | 0x330e}
+		m.random = generator{seeded: true, state: uint64(uint32(m.checkCInt(1)))<<16 | 0x330e}
 		return 0
 	},
 }
@@ -49,13 +53,12 @@ func dyadic(f func(a, b float64) float64) builtin {
 	return func(m *machine) int { return m.pushNumber(f(m.checkNumber(1), m.checkNumber(2))) }
 }
 
-// log10 is exact for powers of ten, as C's is. Scripts count digits with it.
-func log10(x float64) float64 {
-	log := math.Log10(x)
-	if nearest := math.Round(log); math.Abs(nearest) < 300 && math.Pow10(int(nearest)) == x {
-		return nearest
+// costly charges for a function of package precise.
+func costly(run builtin) builtin {
+	return func(m *machine) int {
+		m.step(8)
+		return run(m)
 	}
-	return log
 }
 
 func extreme(beats func(a, b float64) bool) builtin {

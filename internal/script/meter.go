@@ -69,7 +69,18 @@ func (m *meter) report() {
 		m.halted = m.host.Spend(m.steps - m.reported)
 	}
 	m.reported = m.steps
-	if m.halted == nil && m.steps > LongAfter && !m.long {
+	m.takeTurnFor(m.steps)
+}
+
+// beforeCompiling tells the host of that work. It is no part of the run's steps, or the limit would depend on the cache.
+func (m *meter) beforeCompiling(source []byte) {
+	work := stepsToCompile * len(source)
+	m.halted = m.host.Spend(work)
+	m.takeTurnFor(m.steps + work)
+}
+
+func (m *meter) takeTurnFor(steps int) {
+	if m.halted == nil && steps > LongAfter && !m.long {
 		beginLongRun()
 		m.long = true
 	}

@@ -4,6 +4,8 @@ import (
 	"math"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"github.com/tallow-arcade/picket/internal/script/precise"
 )
 
 // openOperators installs the helpers that lowered scripts call, and the metamethods through which
@@ -17,6 +19,7 @@ func (m *machine) openOperators() {
 		"(table)":   func(m *machine) int { return m.fill(m.newTable(0), 0) },
 		"(..)":      (*machine).concat,
 		"(%)":       arithmetic("__mod", func(a, b float64) float64 { return a - float64(math.Floor(a/b)*b) }),
+		"(^)":       costly(arithmetic("__pow", precise.Pow)),
 		"(==)":      func(m *machine) int { return m.pushBool(m.equal(m.arg(1), m.arg(2))) },
 		"(~=)":      func(m *machine) int { return m.pushBool(!m.equal(m.arg(1), m.arg(2))) },
 		"(<)":       func(m *machine) int { return m.pushBool(m.less(m.arg(1), m.arg(2))) },
@@ -40,7 +43,6 @@ func (m *machine) openOperators() {
 		"__sub":      arithmetic("__sub", func(a, b float64) float64 { return a - b }),
 		"__mul":      arithmetic("__mul", func(a, b float64) float64 { return a * b }),
 		"__div":      arithmetic("__div", func(a, b float64) float64 { return a / b }),
-		"__pow":      arithmetic("__pow", math.Pow),
 	} {
 		events.RawSetString(name, m.function(name, run))
 	}
