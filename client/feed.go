@@ -65,12 +65,11 @@ type Change struct {
 
 // Cursors returns a place in each chain's feed, indexed by chain. from is [Oldest] or [Newest].
 func (c *Client) Cursors(ctx context.Context, from Cursor) ([]Cursor, error) {
-	reply, err := c.do(ctx, read, "", "PICKET", "CHAINS")
+	chains, err := c.countChains(ctx)
 	if err != nil {
 		return nil, err
 	}
-	chains, _ := reply.AsInt64()
-	cursors := slices.Repeat([]Cursor{from}, int(chains))
+	cursors := slices.Repeat([]Cursor{from}, chains)
 	if from == Oldest { // A real cursor for that would fall off before it could be used.
 		return cursors, nil
 	}
@@ -84,6 +83,21 @@ func (c *Client) Cursors(ctx context.Context, from Cursor) ([]Cursor, error) {
 		})
 	}
 	return cursors, group.Wait()
+}
+
+// countChains may give too few while no manager answers. The pages then tell of the rest.
+func (c *Client) countChains(ctx context.Context) (int, error) {
+	count := []string{"PICKET", "CHAINS"}
+	reply, err := c.doUpTo(ctx, 1, read, "", count)
+	if errors.Is(err, ErrUnavailable) {
+		page, paging := c.page(ctx, math.MaxInt, read, "", 0, End)
+		if !errors.Is(paging, ErrBadCursor) {
+			return page.Chains, paging
+		}
+		reply, err = c.do(ctx, read, "", count...) // A node of format 8 knows no such cursor, and always counts.
+	}
+	chains, _ := reply.AsInt64()
+	return int(chains), err
 }
 
 const (
@@ -103,12 +117,12 @@ const (
 // Follow waits out any outage. It ends with ctx, with handle's error, or with one such as [ErrFellOff].
 // Its pages share connections with the Client's other reads, so give it a Client of its own if those are urgent.
 func (c *Client) Follow(ctx context.Context, cursors []Cursor, handle func(Page) error) error {
-	reply, err := c.do(ctx, read, "", "PICKET", "CHAINS")
+	chains, err := c.countChains(ctx)
 	if err != nil {
 		return err
 	}
-	if chains, _ := reply.AsInt64(); int(chains) != len(cursors) { // Only a split may be the reason.
-		_, err := c.page(ctx, 1, read, "", min(int(chains), len(cursors)), First, "COUNT", "0")
+	if chains != len(cursors) { // Only a split may be the reason.
+		_, err := c.page(ctx, 1, read, "", min(chains, len(cursors)), First, "COUNT", "0")
 		if errors.Is(err, ErrFellOff) {
 			return err
 		} else if err != nil && !errors.Is(err, ErrUnavailable) {
@@ -116,9 +130,10 @@ func (c *Client) Follow(ctx context.Context, cursors []Cursor, handle func(Page)
 		}
 	}
 	ctx, stop := context.WithCancelCause(ctx)
-	f := &follower{Client: c, open: make(chan struct{}, maxOpenPages), troubled: make(chan struct{}, maxOpenPages), pages: make(chan Page)}
+	f := &follower{Client: c, open: make(chan struct{}, maxOpenPages), troubled: make(chan struct{}, maxOpenPages), pages: make(chan routedPage)}
 	var readers sync.WaitGroup
 	start := func(chain int, key string, cursor Cursor) {
+		f.passed.Store(chain, cursor)
 		readers.Go(func() { stop(f.follow(ctx, chain, key, cmp.Or(cursor, First))) })
 	}
 	for chain, key := range keysByChain(len(cursors)) {
@@ -130,7 +145,10 @@ func (c *Client) Follow(ctx context.Context, cursors []Cursor, handle func(Page)
 			for ; chains < page.Chains; chains++ {
 				start(chains, strconv.Itoa(chains), First)
 			}
-			if err := handle(page); err != nil {
+			if page.early { // The chain that it waits for may be one of those.
+				continue
+			}
+			if err := handle(page.Page); err != nil {
 				stop(err)
 			}
 		case <-ctx.Done():
@@ -145,8 +163,8 @@ type follower struct {
 	*Client
 	// These are semaphores. Chains whose last read failed take turns among themselves, so that they hold up no others.
 	open, troubled chan struct{}
-	pages          chan Page
-	passed         sync.Map // by chain, the Cursor of the last page that was passed on
+	pages          chan routedPage
+	passed         sync.Map // by chain, the Cursor up to which its changes have been handled
 }
 
 func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cursor) error {
@@ -155,11 +173,13 @@ func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cur
 		turns <- struct{}{}
 		// A page has no deadline. On a slow link it would still be sent, only to be thrown away.
 		page, err := f.page(ctx, 1, via, key, chain, cursor)
-		early := err == nil && !f.hasPassed(page.after)
-		if err == nil && !early && (first || page.Cursor != cursor) {
+		page.early = err == nil && !f.hasPassed(page.after)
+		if err == nil && (first || page.Cursor != cursor) {
 			select {
-			case f.pages <- page.Page:
-				f.passed.Store(chain, page.Cursor)
+			case f.pages <- page:
+				if !page.early {
+					f.passed.Store(chain, page.Cursor)
+				}
 			case <-ctx.Done():
 			}
 		}
@@ -174,7 +194,7 @@ func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cur
 			continue
 		case err != nil:
 			return err
-		case early:
+		case page.early:
 			rest = min(max(2*rest, minPoll), maxPoll)
 			continue
 		case page.Cursor == End:
@@ -210,6 +230,7 @@ type routedPage struct {
 	Page
 	key   string   // routes a request to the chain's members
 	after entryRef // must be handled before this page, since slots have come from that chain
+	early bool     // that entry has not been handled yet
 }
 
 // page gives up after so many failed attempts.
@@ -226,9 +247,10 @@ func (c *Client) page(ctx context.Context, failures int, via kind, key string, c
 var slotKeys = sync.OnceValue(func() []string { return keysByChain(view.SlotCount) })
 
 // keysByChain returns a key of each chain, by which to route its requests. After a split that is only a guess.
+// A cluster can make more chains in its life than there are slots, and some then get the empty key.
 func keysByChain(chains int) []string {
 	keys := make([]string, chains)
-	for n, missing := 0, chains; missing > 0; n++ {
+	for n, missing := 0, min(chains, view.SlotCount); missing > 0; n++ {
 		key := strconv.Itoa(n)
 		if chain := view.EvenChain(view.SlotOf([]byte(key)), chains); keys[chain] == "" {
 			keys[chain] = key

@@ -1,10 +1,16 @@
 package test
 
 import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -30,4 +36,53 @@ func TestANewChainsFeedIsServedOnceAPageCountsIt(t *testing.T) {
 		}
 	})
 	reshape(t, c, "settings --chains=4")
+}
+
+//ci:long
+func TestOldestReadsARetiredChainFromTheMemberThatKeepsIt(t *testing.T) {
+	t.Parallel()
+	config := threeNodes(2)
+	config.Prepare = func(p *cluster.Process) {
+		if p.Name == "n1" {
+			p.Argv = append(p.Argv, "--feed-retention=0")
+		}
+	}
+	c := clustertest.Start(t, config)
+	conn := redisAt(t, c.Process("n1"))
+	for _, key := range []string{"a", "b"} { // one in each chain
+		awaitAnswer(t, conn, "[1]", "TXN "+key+" order 2 INCR "+key)
+	}
+	retired := 1 - int(reshape(t, c, "settings --chains=1")[0].Chain)
+	eventually(t, func(ctx context.Context) error { // The node may hear of the retirement after the command does.
+		if page := answerOf(t, conn, wordsOf("PICKET FEED", retired, "NEWEST", "MOVES")); !strings.HasPrefix(page, "[END") {
+			return fmt.Errorf("the chain's newest page is %s", page)
+		}
+		return nil
+	})
+	if page := answerOf(t, conn, wordsOf("PICKET FEED", retired, "OLDEST", "MOVES")); !strings.Contains(page, "[order OK]") {
+		t.Errorf("its first page is %s", page)
+	}
+}
+
+//ci:long
+func TestWithNoManagerTheChainsAreNotCountedButCanBeFollowed(t *testing.T) {
+	t.Parallel()
+	c, ctx := clustertest.Start(t, threeNodes(2)), clustertest.Context(t)
+	conn, store := plain(t, c), dial(t, c)
+	awaitAnswer(t, conn, "OK", "SET a 1")
+	c.Managers()[0].Kill()
+	if err := conn.Do(ctx, "PICKET", "CHAINS").Err(); !strings.HasPrefix(fmt.Sprint(err), "UNAVAILABLE") {
+		t.Errorf("a node that may have missed a split answers with %v", err)
+	}
+	cursors, err := store.Cursors(ctx, client.Oldest)
+	must(t, err)
+	err = store.Follow(ctx, cursors, func(page client.Page) error {
+		if len(page.Entries) > 0 {
+			return io.EOF
+		}
+		return nil
+	})
+	if len(cursors) != 2 || err != io.EOF {
+		t.Errorf("following %v ended in %v", cursors, err)
+	}
 }

@@ -16,9 +16,13 @@ import (
 
 // picketChains counts the IDs that have been given out. A reader that took an old count would never hear of the newest chains.
 func (s *Session) picketChains([][]byte) (any, error) {
-	s.confirmMap()
+	if !s.confirmMap() {
+		return nil, errCountUnconfirmed
+	}
 	return s.node.Chains(), nil
 }
+
+const errCountUnconfirmed chain.TryAgain = "no manager can say whether a chain has split; a reader that uses MOVES can take its count from PICKET FEED 0 END MOVES"
 
 // parseFeed also fills in what the map knows of the chain's life.
 func (s *Session) parseFeed(args [][]byte) (command.Feed, error) {
@@ -145,13 +149,17 @@ func (s *Session) giveUpFeed(node string, args [][]byte) {
 
 // feedFromOldest returns the first page of the member whose feed reaches back the furthest.
 func (s *Session) feedFromOldest(nodes []string, args [][]byte) (encoded, error) {
-	best, oldest := "", view.Seq(math.MaxUint64)
+	best, oldest := nodes[0], view.Seq(math.MaxUint64)
 	for i := 0; i < len(nodes) && oldest > 0; i++ {
 		empty, err := s.feedFrom(nodes[i], [][]byte{args[0], args[1], []byte("count"), []byte("0")})
 		if err != nil {
 			return nil, err
 		}
-		if at := command.CursorPosition(resp.Strings(empty)[0]); at.Seq < oldest {
+		cursor := resp.Strings(empty)[0]
+		if command.Is(cursor, "end") { // This member has nothing left of a retired chain.
+			continue
+		}
+		if at := command.CursorPosition(cursor); at.Seq < oldest {
 			best, oldest = nodes[i], at.Seq
 		}
 	}
