@@ -30,11 +30,24 @@ func scriptCall(command, script string, keys, args []string) (routing string, wo
 	return routing, slices.Concat([]string{command, script, strconv.Itoa(len(keys))}, keys, args)
 }
 
-// Items returns the items of a reply that is a list, such as a script's table, and nil for any other.
+// Items returns the items of a reply that is a list, such as a script's table, and nil for any other. For a hash, see [Reply.Fields].
 func (r Reply) Items() []Reply {
 	items, err := r.message.ToArray()
 	if err != nil {
 		return nil
 	}
 	return repliesOf(items)
+}
+
+// Fields returns those of a reply that is a hash, such as that of HGETALL, and nil for any other.
+func (r Reply) Fields() map[string]Reply {
+	values, err := r.message.ToMap()
+	if err != nil {
+		return nil
+	}
+	fields := make(map[string]Reply, len(values))
+	for name, value := range values {
+		fields[name] = Reply{value}
+	}
+	return fields
 }

@@ -87,6 +87,25 @@ func TestExamplesRetryRightly(t *testing.T) {
 }
 
 //ci:long
+func TestExamplesChargeTheVeryPriceOrNothing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 1, Settings: view.Settings{Replicas: 1, Chains: 1}})
+	conn, wallet := plain(t, c), player(42)+":wallet"
+	host, port, _ := net.SplitHostPort(c.NodeAddrs()[0])
+	for language, command := range buildExamples(t) {
+		for price, charged := range map[string]int64{"9007199254740993": 1<<53 + 1, "301": 301, "-200": 0, "": 0, "1.5": 0} {
+			awaitAnswer(t, conn, "OK", fmt.Sprint("SET ", wallet, " ", 1<<54))
+			argv := slices.Concat(command, []string{host, port, "42", language + price, "castle", price})
+			said, err := exec.CommandContext(clustertest.Context(t), argv[0], argv[1:]...).Output()
+			left, want := answerOf(t, conn, wordsOf("GET "+wallet)), fmt.Sprint(1<<54-charged)
+			if left != want || (err == nil) != (charged > 0) || charged > 0 && string(said) != "bought; "+want+" coins left\n" {
+				t.Errorf("at the price %q, %s said %q (%v) and left %s, want %s", price, language, said, err, left, want)
+			}
+		}
+	}
+}
+
+//ci:long
 func TestExamplesEndWhenNodesDie(t *testing.T) {
 	t.Parallel()
 	examples := buildExamples(t)

@@ -12,7 +12,7 @@ from redis.exceptions import ClusterDownError, MovedError, RedisClusterException
 
 
 class Refused(Exception):
-    """A REQUIRE did not hold, and nothing was applied. The same ID will always get this answer."""
+    """A step was refused, and nothing was applied. The same ID will always get this answer."""
 
 
 class InDoubt(Exception):
@@ -81,12 +81,11 @@ def buy(store, player, order, item, price):
     """Returns the coins that the order left. Its number is the ID, so another process can retry it, even at another price."""
     tag = f"{{p#{player.encode().hex()}}}" if "}" in player else f"{{p:{player}}}"  # A tag ends at its first brace.
     replies = commit(store, tag, f"order:{order}", [
-        ("REQUIRE", "GE", price, "GET", f"{tag}:wallet"),
-        ("DECRBY", f"{tag}:wallet", price),
+        ("SPEND", f"{tag}:wallet", price),  # Unlike DECRBY, it takes only a price above 0.
         ("HINCRBY", f"{tag}:inventory", item, 1),
         ("XADD", f"{tag}:ledger", "*", "order", order, "item", item, "coins", -price),
     ])
-    return replies[1]
+    return replies[0]
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
 
 	"github.com/tallow-arcade/picket/client"
@@ -14,14 +15,15 @@ type Banner struct {
 	Price        int64
 	Common, Rare string
 	Percent      int // the chance of the rare prize
-	Pity         int // so many pulls always include a rare one
+	Pity         int // so many pulls always include a rare one; 0 for no such promise
 }
 
 // draw runs inside the order's Txn, so a retry gets the same prize, and a player cannot draw again by hanging up.
 const draw = `
 local inventory, misses = KEYS[1], KEYS[2]
-local banner, prize = ARGV[1], ARGV[2]
-if redis.call('HINCRBY', misses, banner, 1) >= tonumber(ARGV[5]) or math.random(100) <= tonumber(ARGV[4]) then
+local banner, prize, pity = ARGV[1], ARGV[2], tonumber(ARGV[5])
+local pulls = redis.call('HINCRBY', misses, banner, 1)
+if (pity > 0 and pulls >= pity) or math.random(100) <= tonumber(ARGV[4]) then
   prize = ARGV[3]
   redis.call('HDEL', misses, banner)
 end
@@ -44,7 +46,10 @@ func (s Shop) Pull(ctx context.Context, order, player string, b Banner) (prize s
 func (s Shop) commitOrRecall(ctx context.Context, player string, txn *client.Txn) ([]client.Reply, error) {
 	replies, err := s.Store.Commit(ctx, txn)
 	if errors.Is(err, client.ErrIDReused) {
-		return s.Store.TxnOutcome(ctx, tag(player), txn.ID())
+		replies, err = s.Store.TxnOutcome(ctx, tag(player), txn.ID())
+	}
+	if err == nil && len(replies) == 0 {
+		return nil, fmt.Errorf("%w: by a Transfer", client.ErrIDReused)
 	}
 	return replies, err
 }

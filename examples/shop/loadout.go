@@ -34,3 +34,8 @@ func (s Shop) Equip(ctx context.Context, player string, item Item) error {
 		}
 	}
 }
+
+// Unequip empties a player's hand.
+func (s Shop) Unequip(ctx context.Context, player string) error {
+	return s.Redis.HDel(ctx, loadout(player), "hand").Err()
+}

@@ -104,7 +104,7 @@ func backOffice(ctx context.Context, shop Shop, out io.Writer) error {
 	}
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
-	if err := shop.WatchGifts(watching, cursors, 500, func(order string, coins int64) {
+	if err := shop.WatchGifts(watching, &cursors, 500, func(order string, coins int64) {
 		fmt.Fprintf(out, "\nthe feed shows a large gift: %d coins, in order %s\n", coins, order)
 		stop()
 	}); !errors.Is(err, context.Canceled) {

@@ -2,9 +2,10 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
+	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/tallow-arcade/picket/client"
 )
@@ -25,10 +26,11 @@ type Offer struct {
 // Fee is what the buyer pays besides the price. It leaves the economy.
 func (o Offer) Fee() int64 { return max(1, o.Price/20) }
 
-func (o Offer) terms() string {
-	text, _ := json.Marshal(o) // It is strings and a number.
-	return string(text)
-}
+// terms keeps the seller's name byte for byte, which JSON would not.
+func (o Offer) terms() string { return fmt.Sprintf("%d %s", o.Price, o.Seller) }
+
+// maxState leaves room in the Transfer that takes the gear off the market, which is longer than the one that puts it there.
+const maxState = 32 << 10
 
 func gear(player string) string { return tag(player) + ":gear" }
 
@@ -41,6 +43,11 @@ func prices(kind string) string { return braced("market", kind) + ":prices" }
 func (s Shop) Sell(ctx context.Context, order string, o Offer) error {
 	if o.Price < 1 {
 		return errors.New("a price must be positive")
+	} else if len(o.State) > maxState {
+		return fmt.Errorf("the market takes a state of at most %d bytes", maxState)
+	}
+	if err := s.noteElsewhere(ctx, offered(o.Seller), fmt.Sprintf("%q %q", o.Kind, o.ID)); err != nil {
+		return err
 	}
 	return explain(s.Store.Transfer(ctx, client.NewTransferWithID(tag(o.Seller), "order:"+order).
 		MoveField(gear(o.Seller), goods(o.Kind), o.ID, o.State).
@@ -49,22 +56,54 @@ func (s Shop) Sell(ctx context.Context, order string, o Offer) error {
 }
 
 // Offers returns the ten cheapest of a kind.
-func (s Shop) Offers(ctx context.Context, kind string) (offers []Offer, err error) {
-	const cheapest = `
-local ids = redis.call('ZRANGE', KEYS[1], 0, 9)
-return #ids > 0 and redis.call('HMGET', KEYS[2], unpack(ids)) or {}`
-	reply, err := s.Store.EvalRO(ctx, cheapest, []string{prices(kind), terms(kind)})
+func (s Shop) Offers(ctx context.Context, kind string) ([]Offer, error) {
+	return s.offers(ctx, kind, `local ids = redis.call('ZRANGE', KEYS[1], 0, 9)`)
+}
+
+// offers returns those that the start of a script puts in `ids`.
+func (s Shop) offers(ctx context.Context, kind, choose string, args ...string) (offers []Offer, err error) {
+	const describe = `
+local offers = {}
+for _, id in ipairs(ids) do
+  local terms = redis.call('HGET', KEYS[2], id)
+  if terms then table.insert(offers, {id, terms, redis.call('HGET', KEYS[3], id)}) end
+end
+return offers`
+	reply, err := s.Store.EvalRO(ctx, choose+describe, []string{prices(kind), terms(kind), goods(kind)}, args...)
 	if err != nil {
 		return nil, err
 	}
 	for _, item := range reply.Items() {
-		var o Offer
-		if err := json.Unmarshal([]byte(item.String()), &o); err != nil {
+		parts := item.Items()
+		price, seller, _ := strings.Cut(parts[1].String(), " ")
+		o := Offer{Gear: Gear{kind, parts[0].String(), parts[2].String()}, Seller: seller}
+		if o.Price, err = strconv.ParseInt(price, 10, 64); err != nil {
 			return nil, err
 		}
 		offers = append(offers, o)
 	}
 	return offers, nil
+}
+
+// offersOf returns all that a player has on sale.
+func (s Shop) offersOf(ctx context.Context, player string) (all []Offer, _ error) {
+	listings, err := s.Store.SMembers(ctx, offered(player))
+	if err != nil {
+		return nil, err
+	}
+	for _, listing := range listings {
+		var kind, id string
+		if _, err := fmt.Sscanf(listing, "%q %q", &kind, &id); err != nil {
+			return nil, err
+		}
+		offers, err := s.offers(ctx, kind, `local ids = ARGV`, id)
+		if err != nil {
+			return nil, err
+		} else if len(offers) > 0 && offers[0].Seller == player {
+			all = append(all, offers[0])
+		}
+	}
+	return all, nil
 }
 
 // BuyOffer gives the buyer the gear, pays the seller and takes the fee: all of that, or none.

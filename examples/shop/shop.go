@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -18,6 +19,7 @@ var (
 	ErrSoldOut     = errors.New("sold out")
 	ErrHeld        = errors.New("another order holds that, and may yet fail; a new order may get it")
 	ErrNotOwned    = errors.New("the player does not own that")
+	ErrEquipped    = errors.New("the seller has that in their hand")
 	ErrTooSoon     = errors.New("already claimed today")
 	ErrReceiptUsed = errors.New("the receipt has been used")
 	ErrTurnedDown  = errors.New("the order was refused at its first attempt, when the terms were different")
@@ -69,16 +71,18 @@ func (s Shop) Buy(ctx context.Context, order, player string, item Item) error {
 	return explain(err, ErrTooPoor)
 }
 
-// pay starts a Txn whose first step is refused if the player is too poor.
+// pay starts a Txn whose first step is refused if the player is too poor. A price below 0 gives client.ErrInvalid.
 func pay(order, player string, coins int64, what string) *client.Txn {
-	return client.NewTxnWithID("order:"+order).
-		Require(client.Value(wallet(player)).AtLeast(coins)).
-		DecrBy(wallet(player), coins).
-		XAdd(ledger(player), line(-coins, what)...)
+	txn := client.NewTxnWithID("order:" + order)
+	if coins != 0 {
+		txn.Spend(wallet(player), coins)
+	}
+	return txn.XAdd(ledger(player), line(-coins, what)...)
 }
 
 // explain replaces a refusal by the reason for the step that was refused.
-// If that is not known any more, it stays a client.ErrRefused, which is just as final.
+// If that is not known any more, or the step failed for another cause, such as a full wallet,
+// it stays a client.ErrRefused, which is just as final.
 //
 // A retry builds its steps anew, and they differ if the price has changed. The order has then ended as its first attempt did.
 func explain(err error, byStep ...error) error {
@@ -89,11 +93,14 @@ func explain(err error, byStep ...error) error {
 		return ErrTurnedDown
 	case errors.Is(err, client.ErrHeld):
 		return ErrHeld
-	case ok && refusal.Step >= 0 && refusal.Step < len(byStep):
+	case ok && refusal.Step >= 0 && refusal.Step < len(byStep) && !notForWant.MatchString(refusal.Reason):
 		return byStep[refusal.Step]
 	}
 	return err
 }
+
+// notForWant matches the refusals of a step whose giver has enough. A refusal's quoted part is data.
+var notForWant = regexp.MustCompile(`^[^"]*(finds no room|has a deadline)`)
 
 // Coins returns a player's balance.
 func (s Shop) Coins(ctx context.Context, player string) (int64, error) {

@@ -146,7 +146,7 @@ func TestShop(t *testing.T) {
 			t.Errorf("an order got %v, and then %v", first, again)
 		}
 		expectPlayer(t, "bargainer", Item{Name: "boots"}, 520, 2)
-		if replies, err := shop.Store.TxnOutcome(ctx, tag("bargainer"), "order:sale-1"); err != nil || replies[1].Int() != 760 {
+		if replies, err := shop.Store.TxnOutcome(ctx, tag("bargainer"), "order:sale-1"); err != nil || replies[0].Int() != 760 {
 			t.Errorf("the first order's outcome is %v (%v)", replies, err)
 		}
 	})

@@ -38,13 +38,14 @@ func (s Shop) Gift(ctx context.Context, order, from, to string, coins int64) err
 		XAdd(ledger(to), line(coins, gotGift)...)), ErrTooPoor)
 }
 
-// Trade swaps one player's coins for another's item.
+// Trade swaps one player's coins for another's item, unless the seller has such an item in their hand.
 func (s Shop) Trade(ctx context.Context, order, buyer, seller string, item Item) error {
 	return explain(s.Store.Transfer(ctx, client.NewTransferWithID(tag(buyer), "order:"+order).
 		Give(wallet(buyer), wallet(seller), item.Price).
 		GiveField(inventory(seller), inventory(buyer), item.Name, 1).
+		Require(client.Field(loadout(seller), "hand").IsNot(item.Name)).
 		XAdd(ledger(buyer), line(-item.Price, "traded for "+item.Name)...).
-		XAdd(ledger(seller), line(item.Price, "traded away "+item.Name)...)), ErrTooPoor, ErrNotOwned)
+		XAdd(ledger(seller), line(item.Price, "traded away "+item.Name)...)), ErrTooPoor, ErrNotOwned, ErrEquipped)
 }
 
 // A drop is an item of which only so many exist. Its stock is an inventory of its own.

@@ -6,7 +6,7 @@ import { Cluster } from "ioredis";
 
 type Step = (string | number)[];
 
-/** A REQUIRE did not hold, and nothing was applied. The same ID will always get this answer. */
+/** A step was refused, and nothing was applied. The same ID will always get this answer. */
 class Refused extends Error {}
 
 /** The TXN may or may not have been applied. Commit it again later, with the same ID. */
@@ -58,22 +58,22 @@ async function commit(store: Cluster, key: string, id: string, steps: Step[], pa
 }
 
 /** Returns the coins that the order left. Its number is the ID, so another process can retry it, even at another price. */
-async function buy(store: Cluster, player: string, order: string, item: string, price: number, patienceMs: number): Promise<number> {
+async function buy(store: Cluster, player: string, order: string, item: string, price: string, patienceMs: number): Promise<string> {
   const tag = player.includes("}") ? `{p#${Buffer.from(player).toString("hex")}}` : `{p:${player}}`; // A tag ends at its first brace.
   const replies = await commit(store, tag, `order:${order}`, [
-    ["REQUIRE", "GE", price, "GET", `${tag}:wallet`],
-    ["DECRBY", `${tag}:wallet`, price],
+    ["SPEND", `${tag}:wallet`, price], // Unlike DECRBY, it takes only a price above 0.
     ["HINCRBY", `${tag}:inventory`, item, 1],
-    ["XADD", `${tag}:ledger`, "*", "order", order, "item", item, "coins", -price],
+    ["XADD", `${tag}:ledger`, "*", "order", order, "item", item, "coins", `-${price}`],
   ], patienceMs);
-  return replies[1] as number;
+  return replies[0] as string;
 }
 
 const [host, port, player, order, item, price, patience = "30"] = process.argv.slice(2);
-const store = new Cluster([{ host, port: Number(port) }], { redisOptions: { commandTimeout: 2000 } });
+// Amounts stay text, since a number is exact only up to 2^53.
+const store = new Cluster([{ host, port: Number(port) }], { redisOptions: { commandTimeout: 2000, stringNumbers: true } });
 store.on("error", () => {}); // Each command reports its own.
 try {
-  console.log(`bought; ${await buy(store, player, order, item, Number(price), Number(patience) * 1000)} coins left`);
+  console.log(`bought; ${await buy(store, player, order, item, price, Number(patience) * 1000)} coins left`);
 } catch (error) {
   if (!(error instanceof Refused)) throw error;
   console.log("not enough coins");
