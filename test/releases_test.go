@@ -104,6 +104,9 @@ func testDataOf(t *testing.T, commit string) {
 	t.Run("backup", func(t *testing.T) {
 		c := clustertest.StartRelease(t, lastRelease, twoChains)
 		restartOn(t, c, clustertest.Binary(t))
+		if levelOf(commit) > 8 {
+			picket(t, c, "upgrade", fmt.Sprint("--format=", levelOf(commit)))
+		}
 		picket(t, c, "restore", backup)
 		throughUpgrade(t, c, func() { k.expectIn(t, c) })
 	})
