@@ -47,7 +47,7 @@ func (c *Client) XFollow(ctx context.Context, key, after string, handle func(Lin
 		if reply.IsNil() {
 			continue
 		}
-		streams, err := reply.AsXRead()
+		streams, err := reply.AsXReadSlices()
 		if err != nil {
 			return fmt.Errorf("%w: XREAD %s: %v", ErrInvalid, key, err)
 		}

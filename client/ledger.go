@@ -27,8 +27,10 @@ func LineCount(key string) Operand { return Operand{command: "XLEN", key: key} }
 
 // Line is one entry of a stream.
 type Line struct {
-	ID     string
+	ID string
+	// Fields has the last value of a field that the line repeats. Pairs has every field and value, as XAdd took them.
 	Fields map[string]string
+	Pairs  []string
 }
 
 // Time returns when the line was added, unless its ID was chosen by hand.
@@ -45,21 +47,26 @@ func (c *Client) XRevRange(ctx context.Context, key, before string, count int) (
 	if before != "" {
 		end = "(" + before
 	}
-	entries, err := readAs(ctx, c, (*rueidis.RedisMessage).AsXRange, "XREVRANGE", key, end, "-", "COUNT", strconv.Itoa(count))
+	entries, err := readAs(ctx, c, (*rueidis.RedisMessage).AsXRangeSlices, "XREVRANGE", key, end, "-", "COUNT", strconv.Itoa(count))
 	return linesOf(entries), err
 }
 
 // XRange returns at most count lines of a stream, oldest first. It starts
 // after the line with the given ID, or at the stream's start if that is "".
 func (c *Client) XRange(ctx context.Context, key, after string, count int) ([]Line, error) {
-	entries, err := readAs(ctx, c, (*rueidis.RedisMessage).AsXRange, "XRANGE", key, "("+cmp.Or(after, "0"), "+", "COUNT", strconv.Itoa(count))
+	entries, err := readAs(ctx, c, (*rueidis.RedisMessage).AsXRangeSlices, "XRANGE", key, "("+cmp.Or(after, "0"), "+", "COUNT", strconv.Itoa(count))
 	return linesOf(entries), err
 }
 
-func linesOf(entries []rueidis.XRangeEntry) []Line {
+func linesOf(entries []rueidis.XRangeSlice) []Line {
 	lines := make([]Line, len(entries))
 	for i, e := range entries {
-		lines[i] = Line{e.ID, e.FieldValues}
+		line := Line{ID: e.ID, Fields: make(map[string]string, len(e.FieldValues))}
+		for _, pair := range e.FieldValues {
+			line.Fields[pair.Field] = pair.Value
+			line.Pairs = append(line.Pairs, pair.Field, pair.Value)
+		}
+		lines[i] = line
 	}
 	return lines
 }

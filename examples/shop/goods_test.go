@@ -93,6 +93,14 @@ func TestNoOrderMakesOrLosesGoods(t *testing.T) {
 		}
 	})
 
+	t.Run("a ledger's line may repeat a field", func(t *testing.T) {
+		_, err := shop.Store.Commit(ctx, client.NewTxn().XAdd(ledger("kit"), "item", "sword", "item", "shield"))
+		must(t, err)
+		if lines, err := shop.History(ctx, "kit", 1); err != nil || fmt.Sprint(lines[0].Pairs) != "[item sword item shield]" {
+			t.Errorf("it has %v (%v)", lines, err)
+		}
+	})
+
 	t.Run("a mailbox is read and cleared at once", func(t *testing.T) {
 		mail := tag("jo") + ":mail"
 		replies, err := shop.Store.Commit(ctx, client.NewTxn().HSet(mail, "sword", "1").HSet(mail, "potion", "3").Do("HGETALL", mail).Del(mail))

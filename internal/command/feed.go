@@ -258,6 +258,8 @@ func requestsIn(effects kv.Batch) (requests []request) {
 			words := unpackWords(op.Field)
 			return []request{{words[0], words[1]}}
 		case op.Kind != kv.Put:
+		case op.Key[0] == kv.SpaceTombstone: // The receipts before it are old ones, which an erasure has rewritten.
+			requests = nil
 		case isInbox(op.Key) && len(op.Field) > 0:
 			return []request{deliveryIn(op.Value)} // A delivery's receipt is under no client's ID.
 		case !isReceipt(op):

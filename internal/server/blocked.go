@@ -41,6 +41,7 @@ type blockedRead struct {
 
 	// These are uptimes.
 	until    time.Duration
+	lookedAt time.Duration // when the last look began; its reply may be judged much later
 	lookAt   time.Duration // with or without a hint
 	giveUpAt time.Duration // 0 unless the last look was refused
 }
@@ -122,6 +123,7 @@ func (b *blockedRead) farewell() error {
 func (b *blockedRead) look() {
 	c := b.conn
 	// The look must see all that has committed by now. And neither its time nor that of the requests behind it includes the wait.
+	b.lookedAt = c.server.node.Uptime()
 	c.pipeline.BeginBatch(0)
 	request, err := c.pipeline.Parse(b.Look)
 	if err != nil {
@@ -145,7 +147,7 @@ func (b *blockedRead) judge(reply []byte) []byte {
 	replaced := b.state == laterLook && b.Streams == 1 && bytes.HasPrefix(reply, []byte("-WRONGTYPE"))
 	nothing := replaced || b.FoundNothing(reply)
 	switch {
-	case nothing && now >= b.until:
+	case nothing && b.lookedAt >= b.until:
 		b.state = answered
 		return command.AppendNullArray(nil, b.conn.session.Protocol)
 	case nothing:

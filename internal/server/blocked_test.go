@@ -233,3 +233,14 @@ func TestTheLimitOnWaits(t *testing.T) {
 		c.wantNoWaits()
 	})
 }
+
+func TestABlockedReadBehindASlowRequestGetsALineThatCameInTime(t *testing.T) {
+	onEachKindOfNode(t, func(t *testing.T, c *cluster, client *client) {
+		c.chains[1].hold()
+		client.waits("INCR a", "XREAD BLOCK 100 STREAMS b 0")
+		c.connect("a").send("XADD b 1 k v").want("$3 1-0")
+		time.Sleep(200 * time.Millisecond)
+		c.chains[1].commit()
+		client.want(":1", linesOfB(1))
+	})
+}
