@@ -166,7 +166,7 @@ func (p *plan) addKnownBugs() error {
 			continue
 		}
 		name := strings.TrimSuffix(filepath.Base(script), ".py")
-		j := p.add(job{name: "known/" + name, cores: 2, needs: []*job{p.shipped, p.plain}, env: []string{"PICKET_BUILT=bin/picket"},
+		j := p.add(job{name: "known/" + name, stage: showing, cores: 2, needs: []*job{p.shipped, p.plain}, env: []string{"PICKET_BUILT=bin/picket"},
 			argv: words("test/known/run", name)})
 		if slices.Contains(p.lacks, namespaces) {
 			j.leftOut = "this machine lacks " + namespaces

@@ -51,7 +51,9 @@ const (
 	drilling
 	// alone is for a job that measures the machine, or fills it. It gets every core.
 	alone
-	// anytime is for a job that writes nothing and keeps its own time. It takes the cores that the first three stages leave.
+	// showing is for the scripts of known bugs. Some fill the disk or the memory, so they come after all that must pass.
+	showing
+	// anytime is for a job that writes nothing and keeps its own time. It takes the cores that the other stages leave.
 	anytime
 )
 
