@@ -2,7 +2,7 @@
 
 **The problem.** Testing of `07516e4a` found four bugs with one cause: a retired chain ended outside the rules that guard every other copy.
 Its [last true copy was erased](bugs/handover_true_disk_after_move.md), [empty folders ended it](bugs/handover_retired_feed_given_up_at_once.md),
-[its damaged log waited for good](bugs/handover_gone_chain_damage_never_mended.md), and a restore did not know that it had existed.
+[its damaged log waited for good](bugs/handover_gone_chain_damage_never_mended.md), and [a restore did not know that it had existed](bugs/recover_gone_chain_hides_transfers.md).
 The simulator had seen none of them, because its nodes never said that a feed had run out, so no chain there ever went. Rule C9 is the answer.
 
 ## Which chains a returning disk halts

@@ -61,9 +61,12 @@ func (l *loss) endBlindSpots(ctx context.Context) {
 }
 
 // reachOf returns a chain's slots, with any that it was being given. It may have served those, since the map lags behind a move.
+// For a chain that has gone, it returns the last that it had.
 func (l *loss) reachOf(id view.ChainID) view.Range {
 	slots, found := slotsIn(l.now, id)
-	if !found {
+	if last, gone := l.cluster.status.Load().Gone[id]; gone {
+		return *last.Slots
+	} else if !found {
 		slots = view.NoSlots
 	}
 	for _, move := range l.moves {

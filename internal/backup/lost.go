@@ -59,7 +59,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 		return nil, unchanged(fmt.Errorf("an older copy of chain %d is on %s, and the restored chain would have two histories; "+
 			"take those nodes one at a time, since their folders hold other chains too: stop it, move its folder aside, start it again, and wait until it has rejoined those", id, strings.Join(chain.Keepers, ", ")))
 	}
-	s.widen(c.ids())
+	s.widen(c.idsEver())
 	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, now: c.layout, outcomes: map[command.Serial][]byte{},
 		listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{}, horizons: map[view.ChainID]time.Time{}, moves: moves}
 	for _, key := range erase {
@@ -365,7 +365,7 @@ func (l *loss) readFeed(ctx context.Context, other view.ChainID, use func(effect
 		return fmt.Errorf("this backup is PARTIAL, and lacks chain %d: %s", other, why)
 	}
 	if !l.cluster.mayHaveServed(other, l.Manifest) && !l.tenureOf(other).any {
-		return nil
+		return l.expectEndArchived(ctx, other)
 	}
 	if l.idle[other] = l.hasOnlyTheArchive(ctx, other); l.idle[other] {
 		return nil

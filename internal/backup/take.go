@@ -55,6 +55,9 @@ func take(ctx context.Context, options Options, location string, forArchive bool
 			f.add(chain.ID, &followed{ChainFiles: ChainFiles{Retired: true}})
 		}
 	}
+	for id := range c.status.Load().Gone {
+		f.add(id, &followed{ChainFiles: ChainFiles{Retired: true}})
+	}
 	err = f.copyChains(ctx)
 	if first := c.layout[0].Chain; err == nil && len(f.active()) == 0 {
 		err = fmt.Errorf("no chain could be read; chain %d: %s", first, f.filesOf(first).Missing)

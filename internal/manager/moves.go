@@ -17,10 +17,14 @@ func listBySlots(status *control.Status, s *plan.State) {
 	for _, share := range s.Layout() {
 		status.Chains = append(status.Chains, byID[share.Chain])
 	}
+	status.Gone = map[view.ChainID]view.Holding{}
 	for _, chain := range byID {
-		if _, any := s.SlotsOf(chain.ID); !any && !s.Chains[chain.ID].Gone {
-			chain.Retired = s.Chains[chain.ID].Retired
+		record := s.Chains[chain.ID]
+		if _, any := s.SlotsOf(chain.ID); !any && !record.Gone {
+			chain.Retired = record.Retired
 			status.Slotless = append(status.Slotless, chain)
+		} else if record.Gone && record.Slots != nil {
+			status.Gone[chain.ID] = view.Holding{Slots: record.Slots, Epoch: record.Epoch}
 		}
 	}
 }
