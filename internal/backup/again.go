@@ -48,7 +48,7 @@ var errOtherBackup = errors.New("a restore of this chain from another backup is 
 // startOver does nothing unless an earlier run has begun with other recent changes, or with another backup.
 func (c *cluster) startOver(ctx context.Context, s *source, id view.ChainID) error {
 	at, err := c.restorationOf(ctx, id)
-	r := request{Action: actStartOver, Chain: id, Backup: s.nameOfLost(), Cut: s.cutOfLoss(at.Backup)}
+	r := request{Action: actStartOver, Chain: id, Backup: s.sealOfLost(), Cut: s.cutOfLoss(at.Backup)}
 	if other := anyLoss.FindString(at.Backup); err == nil && r.Cut == "" && !at.Done && isLossOf(other, at.Backup) {
 		if r.Cut = other; !c.StartOver {
 			return errOtherBackup

@@ -97,7 +97,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 		if len(nodes) == 0 {
 			return errors.New("it has no node; start one, on an empty disk if need be")
 		}
-		_, err := c.ask(ctx, nodes[attempt%len(nodes)], request{Action: actSeed, Chain: id, Backup: s.nameOfLost()})
+		_, err := c.ask(ctx, nodes[attempt%len(nodes)], request{Action: actSeed, Chain: id, Backup: s.sealOfLost()})
 		return errors.Join(err, fmt.Errorf("it has not started again; one of %v must be running, on an empty disk if need be", nodes))
 	})
 	if err == nil {
@@ -106,11 +106,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	if err == errOtherBackup {
 		return nil, unchanged(err)
 	} else if err == nil {
-		with := filling{s.chunks, s.size, s.size(id), l.finish}
-		if g := l.gathered; g != nil {
-			with = filling{g.chunks, g.size, g.size(id), l.finish}
-		}
-		err = c.fill(ctx, with.withBlindSpots(l.BlindSpots), request{Chain: id, Backup: s.nameOfLost(), AfterLoss: true})
+		err = c.fill(ctx, l.filling().withBlindSpots(l.BlindSpots), request{Chain: id, Backup: s.sealOfLost(), AfterLoss: true})
 	}
 	if l.Waits = errors.Is(err, errWaits); err != nil && !l.Waits {
 		return nil, unfinished(err)
@@ -145,7 +141,7 @@ func (l *loss) expectClosed(ctx context.Context) error {
 	if err := c.awaitNewStatus(ctx); err != nil || c.isLost(l.chain) {
 		return err
 	}
-	answer, err := c.askHead(ctx, request{Action: actInspect, Chain: l.chain, Backup: l.source.nameOfLost()}, nil)
+	answer, err := c.askHead(ctx, request{Action: actInspect, Chain: l.chain, Backup: l.source.sealOfLost()}, nil)
 	switch at := answer.Restoration; {
 	case err != nil && !isFinal(err):
 		return err
@@ -322,6 +318,7 @@ func (l *loss) survey(ctx context.Context) error {
 		if s.Chain == l.chain || int(s.Chain) >= len(at) || !s.continues(at[s.Chain]) {
 			return nil
 		}
+		s.startAt(at[s.Chain])
 		for _, effects := range s.Entries {
 			if err := l.note(ctx, s.Chain, effects, since[s.Chain]); err != nil {
 				return err
@@ -420,7 +417,7 @@ func (l *loss) hasOnlyTheArchive(ctx context.Context, other view.ChainID) bool {
 
 func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {
 	same := func(name string) bool {
-		return at.Backup == name || at.Backup == strings.Replace(name, chunking, "", 1)
+		return strings.TrimSuffix(at.Backup, ownSlots) == name || at.Backup == strings.Replace(name, chunking, "", 1)
 	}
 	return same(l.source.ID()) || same(l.source.nameAfterLoss(l.archived[other]))
 }

@@ -40,9 +40,21 @@ type span struct {
 }
 
 // continues reports whether the span leads on from a position. It may begin earlier, since rounds take no notice of cuts.
-// That does no harm: an effect says what a field ends up as, so to apply the last entries again changes nothing.
 func (s *span) continues(at view.Position) bool {
 	return s.From.Compare(at) <= 0 && at.Compare(s.To) <= 0
+}
+
+// startAt drops the entries up to a position that the span continues. A span leaves out markers, so after several changes
+// of view it may keep a few too many. That changes no row, since an effect says what a field ends up as.
+func (s *span) startAt(at view.Position) {
+	if s.From == at {
+		return
+	}
+	later := int(s.To.Seq - at.Seq)
+	if s.To.View > at.View {
+		later--
+	}
+	s.From, s.Entries = at, s.Entries[len(s.Entries)-min(max(later, 0), len(s.Entries)):]
 }
 
 func (s *storage) rounds(ctx context.Context) ([]int64, error) {
@@ -82,9 +94,10 @@ type trail struct {
 	skipped view.Position
 }
 
-// follow reports whether the span leads on.
+// follow reports whether the span leads on, and then leaves it only the entries that do.
 func (t *trail) follow(next *span) bool {
 	if next.continues(t.at) {
+		next.startAt(t.at)
 		t.at = next.To
 		return true
 	}
