@@ -142,7 +142,8 @@ func TestSecurity(t *testing.T) {
 	t.Run("no listening beyond loopback without protection", func(t *testing.T) {
 		// The address is reserved for documentation, so a process that is allowed to listen fails to.
 		const public, allowed = "192.0.2.1:7000", "cannot assign requested address"
-		node := []string{"node", "--name", "x", "--dir", t.TempDir(), "--listen", public, "--managers", managers(c)}
+		certified, _, _ := strings.Cut(node.Addr, ":")
+		node := []string{"node", "--name", "x", "--dir", t.TempDir(), "--listen", public, "--advertise", certified, "--managers", managers(c)}
 		manager := []string{"manager", "--name", "x", "--dir", t.TempDir(), "--listen", public}
 		with := func(args []string, flags ...string) []string { return slices.Concat(args, flags) }
 		users := filepath.Join(dir, "users")
