@@ -52,16 +52,16 @@ func (g *Gate) Served() view.Range {
 func (r *Replica) Tenure() view.Tenure { return r.tenure }
 
 func (r *Replica) readTenure(state kv.Reader) {
-	var found bool
-	if r.tenure, found = kv.TenureOf(state); !found {
-		r.tenure = view.FirstTenure(r.chain, r.settings.ChainsAtInit())
-	}
+	r.tenure, _ = kv.TenureOf(state)
 	r.lastStep = 0
 	r.noteSteps(r.log.entries)
 	r.publishSlots()
 }
 
 func (r *Replica) publishSlots() {
+	if r.tenure.Epoch() == 0 { // It has logged none. A rebuild may correct the number of chains that the cluster began with (M5).
+		r.tenure = view.FirstTenure(r.chain, r.settings.ChainsAtInit())
+	}
 	served := r.view.Restart.Served(&r.tenure)
 	r.gate.served.Store(uint32(served.First)<<16 | uint32(served.Last))
 }

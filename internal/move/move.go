@@ -180,6 +180,14 @@ func Settle(epoch view.Epoch, slots view.Range, owed view.Release, applied view.
 	}
 }
 
+// SettleAs is Settle by the managers' record. It leaves out the slots that have left the chain and come back since its tenure
+// was settled, as they may have if it has restarted from old disks. The rows that it has of those are out of date (S6).
+func SettleAs(h view.Holding, slots view.Range, applied view.Position) Step {
+	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool) {
+		return Settle(h.Epoch, h.Splits.HeldSince(t.Settled, slots), h.Owed, applied)(t, state, turn)
+	}
+}
+
 // mayDrop reports whether a chain has settled, or has just begun a copy. Its closed ranges are then of slots that it does not own.
 func mayDrop(t *view.Tenure, was view.Tenure) bool {
 	return *t == was && (t.Stage == view.Idle || t.Stage == view.Copying)

@@ -104,7 +104,7 @@ func (m *Mover) DueStep() Job {
 		if !any {
 			slots = view.NoSlots
 		}
-		return taking(Settle(a.Epoch, slots, a.Owed, m.Applied()))
+		return taking(SettleAs(a.Holding, slots, m.Applied()))
 	case a.Move != nil && (t.Settled > a.Epoch || t.Move == *a.Move && (t.HandedOver() || t.Stage == view.Cancelled)):
 	case a.Cancel:
 		return taking(Cancel(*a.Move))

@@ -69,7 +69,8 @@ type Options struct {
 type node struct {
 	Options
 	started chain.Time
-	ended   []view.Incarnation // see view.NodeReport
+	ended   []view.Incarnation           // see view.NodeReport
+	tenures map[view.ChainID]view.Tenure // as they were on the disk at the start
 	// ctx ends when the node stops, and workers must end before its store closes.
 	ctx     context.Context
 	workers sync.WaitGroup
@@ -176,6 +177,7 @@ func Run(ctx context.Context, options Options) error {
 	if n.witness, err = control.OpenWitness(n.Dir); err != nil {
 		return err
 	}
+	n.tenures = storedTenures(n.store)
 	n.session = control.NewSession(control.SessionOptions{
 		Managers: n.Managers, Network: n.Network, Logger: n.Logger, Report: n.report, OnMap: n.onMap,
 		OnNearby: n.nearby.answer, Dir: n.Dir, Traffic: n.trafficMeter(),
@@ -261,6 +263,11 @@ func (n *node) report() view.NodeReport {
 			}
 		})
 	}
+	for _, r := range report.Replicas {
+		if r.Opened == 0 && (r.Log == nil || r.Log.Seq > 0) { // It has its copy, and may have yet to apply the end of its log.
+			n.reportTenure(&report, r.Chain, r.Tenure)
+		}
+	}
 	report.CopyTime, report.DiskStall = n.copyTime(), n.diskStall()
 	report.StallsInReads = report.DiskStall > 0 && n.writeStall() == 0
 	report.Room = n.room()
@@ -271,6 +278,7 @@ func (n *node) report() view.NodeReport {
 func (n *node) reportStored(report *view.NodeReport, chains []view.ChainID) {
 	report.Stored, report.Tips, report.Sure = chains, map[view.ChainID]view.Position{}, map[view.ChainID]view.Position{}
 	for _, id := range chains {
+		n.reportTenure(report, id, nil)
 		disk := n.store.Chain(id)
 		if report.Tips[id] = disk.Tip(); disk.Lacking() {
 			report.Damaged, report.Sure[id] = append(report.Damaged, id), disk.Sure()

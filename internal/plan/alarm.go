@@ -43,6 +43,22 @@ func Alarm(s *State, seen *Observations) error {
 	return fmt.Errorf("node %s knows %s, which the managers have forgotten; they issue no more views, and no chain takes writes or serves reads", name, evidence[name])
 }
 
+// knowsMove finds a copy whose own tenure is of a later epoch than the managers' record,
+// or has more slots than a rebuild gave the chain when it found no copy.
+func (h *heard) knowsMove(s *State, id view.ChainID) string {
+	t := h.tenure(id)
+	if t == nil || !s.Initialized() {
+		return ""
+	}
+	if int(id) < len(s.Chains) {
+		c := s.Chains[id]
+		if t.Epoch() <= c.Epoch && (len(c.View.Members) > 0 || !exceeds(t, c.Epoch, slotsIn(c.Holding, id, &s.Settings))) {
+			return ""
+		}
+	}
+	return fmt.Sprintf("a split or merge of chain %d", id)
+}
+
 // knowsMore names something that the node knows and the managers do not, if there is any.
 func (h *heard) knowsMore(s *State, theirs view.History) string {
 	if cluster := h.report.Cluster; cluster != "" && cluster != s.Settings.Cluster {
@@ -61,6 +77,14 @@ func (h *heard) knowsMore(s *State, theirs view.History) string {
 		}
 		if newest > 0 && (int(t.Chain) >= len(s.Chains) || newest > s.Chains[t.Chain].View.Number) {
 			return fmt.Sprintf("view %d of chain %d", newest, t.Chain)
+		}
+		if what := h.knowsMove(s, t.Chain); what != "" {
+			return what
+		}
+	}
+	for _, id := range h.report.Stored {
+		if what := h.knowsMove(s, id); what != "" {
+			return what
 		}
 	}
 	h.vettedAt = s.Version

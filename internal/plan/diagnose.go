@@ -184,6 +184,10 @@ func (c *draft) diagnoseRecovery() Diagnosis {
 func (c *draft) diagnoseLoss() Diagnosis {
 	d := Diagnosis{Health: Down, Lost: true, Problem: "its members' disks are all empty, or declared lost",
 		Remedy: "bring back one of those disks, or restore the chain from a backup with `picket restore --chain`"}
+	if c.Retired {
+		d.Remedy = retiredLossRemedy
+		return d
+	}
 	var holders []string
 	for _, n := range c.nodes {
 		if t := c.lastWordOf(n); !n.Lost && t != nil && t.Log != nil && t.Log.Seq > 0 {

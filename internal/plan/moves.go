@@ -38,6 +38,9 @@ func endMove(source, target *draft, move view.Move) {
 	if done {
 		target.takeOver(source, move)
 	}
+	if done && !source.Retired {
+		source.Splits = source.Splits.With(move)
+	}
 	hopeless := source.restartedIn(move) || target.restartedIn(move) || source.lost() || target.lost()
 	for _, c := range []*draft{source, target} {
 		if done || calledOff {
@@ -65,12 +68,7 @@ func (c *draft) stageOf(move view.Move) view.Stage {
 	return view.Idle
 }
 
-func (c *draft) slots() view.Range {
-	if slots, any := c.Range(c.View.Chain, &c.settings); any {
-		return slots
-	}
-	return view.NoSlots
-}
+func (c *draft) slots() view.Range { return slotsIn(c.Holding, c.View.Chain, &c.settings) }
 
 // tidy reports whether the chain has nothing left to do about its last move.
 func (c *draft) tidy() bool {
@@ -86,11 +84,22 @@ func (c *draft) lacksRows() bool {
 
 // restart returns what a view from C3 must carry (S6).
 func (c *draft) restart() view.Restart {
-	switch {
-	case c.Epoch == 0:
+	if c.Epoch == 0 {
 		return view.Restart{}
-	case c.Move != nil:
-		return view.Restart{Epoch: c.Epoch, Sure: c.slots().Without(c.Move.Slots)}
 	}
-	return view.Restart{Epoch: c.Epoch, Sure: c.slots()}
+	sure := c.slots()
+	if c.Move != nil {
+		sure = sure.Without(c.Move.Slots)
+	}
+	return view.Restart{Epoch: c.Epoch, Sure: c.Splits.HeldSince(c.settledInBestLog(), sure)}
+}
+
+// settledInBestLog returns an epoch that the log which C3 chooses has settled. It may have settled later ones.
+func (c *draft) settledInBestLog() view.Epoch {
+	if offers, _ := c.offers(); len(offers) > 0 {
+		if t := offers[0].node.heard.tenure(c.View.Chain); t != nil {
+			return t.Settled
+		}
+	}
+	return 0
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -44,6 +45,8 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		// These never fall, even if the nodes' maps have forked.
 		next.Settings.FormerLease = max(next.Settings.FormerLease, r.Settings.LongestLease())
 		next.Settings.RequiredFormat = max(next.Settings.RequiredFormat, r.Settings.RequiredFormat)
+		next.Settings.Format = max(next.Settings.Format, r.Settings.Format)
+		next.Settings.FirstChains = cmp.Or(next.Settings.FirstChains, r.Settings.FirstChains)
 		for _, name := range r.Nodes {
 			expected[name] = true
 		}
@@ -58,7 +61,7 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		}
 	}
 	var missing, wiped []string
-	holders := make([][]string, cmp.Or(len(newest.Holdings), next.Settings.Chains))
+	var holders [][]string
 	for _, name := range slices.Sorted(maps.Keys(expected)) {
 		_, registered := s.Nodes[name]
 		switch {
@@ -69,10 +72,12 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		case seen.histories[name].Version == 0 && len(seen.nodes[name].chains()) == 0 && slices.Contains(newest.Nodes, name):
 			wiped = append(wiped, name)
 		default:
+			next.Settings.RequiredFormat = max(next.Settings.RequiredFormat, seen.nodes[name].report.Formats.Oldest)
 			for _, id := range seen.nodes[name].chains() {
-				if int(id) < len(holders) {
-					holders[id] = append(holders[id], name)
+				for int(id) >= len(holders) {
+					holders = append(holders, nil)
 				}
+				holders[id] = append(holders[id], name)
 			}
 		}
 	}
@@ -80,17 +85,26 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		return nil, fmt.Errorf("%w; %d missing: %s", ErrNodesMissing, len(missing), strings.Join(missing[:min(len(missing), 20)], ","))
 	}
 	absent := slices.Concat(lost, wiped)
-	if err := checkConsent(newest, seen, holders, absent, acceptLoss); err != nil {
+	layout, moved, err := recoverLayout(&next.Settings, *newest, seen, holders)
+	if err != nil {
+		return nil, err
+	}
+	holders = padded(holders, len(layout.holdings))
+	if err := checkConsent(newest, layout, seen, holders, absent, acceptLoss); err != nil {
 		return nil, err
 	}
 	line := seen.newestHistory()
 	for id, nodes := range holders {
 		c := fenced(next, view.ChainID(id), nodes, absent, now)
-		if c.Holding = holdingIn(newest, c.View.Chain); c.Gone {
-			next.Chains = append(next.Chains, &Chain{View: view.View{Chain: c.View.Chain, Number: c.View.Number}, Holding: c.Holding})
+		c.Holding, c.Gaps = layout.holdings[id], newest.Gaps[c.View.Chain]
+		// Of a chain that no map or tenure tells of, only a disk that is absent could show that it has slots.
+		if _, any := c.Range(c.View.Chain, &next.Settings); !any && c.Awaits == nil && len(absent) == 0 && !layout.remembered[id].Retired {
+			c.Retired, c.Gone = true, len(nodes) == 0
+		}
+		if c.Gone {
+			next.Chains = append(next.Chains, &Chain{View: view.View{Chain: c.View.Chain, Number: c.View.Number}, Holding: c.Holding, Gaps: c.Gaps})
 			continue
 		}
-		c.Gaps = newest.Gaps[c.View.Chain]
 		if slices.ContainsFunc(nodes, func(name string) bool { return seen.histories[name].Forked(line) }) {
 			c.Forked = c.View.Number
 		}
@@ -99,21 +113,34 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		}
 		next.Chains = append(next.Chains, c)
 	}
+	if moved { // Or the managers would undo the moves that they had forgotten.
+		next.Settings.Chains = len(lookAhead(next).layout)
+	}
 	return []Change{{Rebuild: next}}, nil
 }
 
-func holdingIn(summary *view.MapSummary, id view.ChainID) view.Holding {
-	if summary.Holdings == nil {
-		return view.Holding{}
+// recoverLayout works out who has which slots, and reports whether the remembered map had missed a move. If so it corrects the settings too.
+func recoverLayout(settings *view.Settings, last view.MapSummary, seen *Observations, holders [][]string) (_ *relayout, moved bool, _ error) {
+	last.Settings = *settings
+	tenures := newestTenures(seen, holders)
+	first, err := firstChains(&last, tenures, holders)
+	if err != nil {
+		return nil, false, err
 	}
-	return summary.Holdings[id]
+	layout := newRelayout(&view.Settings{FirstChains: first}, last.Holdings, tenures)
+	if !layout.catchUp() {
+		return layout, false, nil
+	}
+	settings.FirstChains = first
+	settings.Format, settings.RequiredFormat = max(settings.Format, format.Nine), max(settings.RequiredFormat, format.Nine)
+	return layout, true, nil
 }
 
 // checkConsent returns an error that names the chains which may lose writes, unless the operator has accepted them all.
 //
 // With the views gone, nothing says that a node which is absent had not carried a chain on alone.
 // Only a head that takes writes at this moment shows that its chain has every write.
-func checkConsent(last *view.MapSummary, seen *Observations, holders [][]string, absent []string, accepted view.Chains) error {
+func checkConsent(last *view.MapSummary, layout *relayout, seen *Observations, holders [][]string, absent []string, accepted view.Chains) error {
 	newest := seen.newestHistory()
 	var atRisk view.Chains
 	reasons := map[string]bool{}
@@ -126,7 +153,9 @@ func checkConsent(last *view.MapSummary, seen *Observations, holders [][]string,
 				forked++
 			}
 		}
-		switch h := holdingIn(last, id); {
+		switch h := layout.holdings[id]; {
+		case len(nodes) > 0 && layout.dispossesses(id):
+			reasons["another chain has taken over some of their slots, and what they hold of those is dropped"] = true
 		case h.Retired, h.Awaits != nil && h.Move == nil && len(absent) == 0: // It has no writes to lose.
 			continue
 		case forked > 0 && forked < len(nodes):
@@ -165,7 +194,7 @@ func (o *Observations) newestHistory() (newest view.History) {
 func newestCopies(seen *Observations, holders []string, id view.ChainID) (count int) {
 	newest := view.Number(1)
 	for _, name := range holders {
-		switch reached := seen.nodes[name].logView(id); {
+		switch reached := seen.nodes[name].logEnd(id).View; {
 		case reached > newest:
 			newest, count = reached, 1
 		case reached == newest:
@@ -173,18 +202,6 @@ func newestCopies(seen *Observations, holders []string, id view.ChainID) (count 
 		}
 	}
 	return count
-}
-
-// logView returns the latest view that the node's log is known to reach into.
-func (h *heard) logView(id view.ChainID) view.Number {
-	switch t := h.replica(id); {
-	case t == nil:
-		return h.report.Tips[id].View
-	case t.Log != nil:
-		return t.Log.View
-	default:
-		return t.Opened
-	}
 }
 
 // chains lists the chains that a node holds data of or runs a replica of.

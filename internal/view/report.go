@@ -52,6 +52,8 @@ type NodeReport struct {
 	Tips    map[ChainID]Position `json:"tips,omitempty"`
 	// Sure says how far each damaged log is known to have committed (C5). The release before format 9 leaves it out, and passes over it.
 	Sure map[ChainID]Position `json:"sure,omitempty"`
+	// Tenures has the last in each log that the node started with, where no replica's Report has it (M5).
+	Tenures map[ChainID]Tenure `json:"tenures,omitempty"`
 }
 
 // MapSummary is what a node keeps of the map on its disk, for the day when

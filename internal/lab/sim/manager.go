@@ -94,6 +94,9 @@ func (m *manager) hear(n *node, report *view.NodeReport, mapVersion uint64, memo
 	if !m.leading {
 		return
 	}
+	if m.moves != nil && len(m.past) > 0 && (m.moves.misled || !m.state.Initialized()) {
+		report = m.moves.withTenures(n, *report)
+	}
 	m.seen.Hear(report, m.time())
 	m.seen.HearHistory(n.info.Name, memory.history)
 	if m.group != nil {
@@ -145,7 +148,7 @@ func (m *manager) submit(changes []plan.Change) bool {
 
 func (m *manager) commit(changes []plan.Change) {
 	next, _ := m.state.Apply(plan.Sign(m.state, changes, uint32(m.term)))
-	if next.Forgotten != "" {
+	if next.Forgotten != "" && (m.moves == nil || !m.moves.misled) {
 		m.fail(NoFalseAlarm, "%s", next.Forgotten)
 	}
 	m.adopt(next)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -25,6 +24,7 @@ type moves struct {
 	releases map[release]bool
 	vouched  map[view.Move]time.Duration // when a member of the target last said that it has not acquired
 	longDead *node                       // so long that none of its answers still counts (R6)
+	misled   bool                        // the last rebuild went by an old layout, so the alarm is due (M4)
 	tasks    tasks
 }
 
@@ -36,17 +36,8 @@ const (
 
 // moving is the story of an operator who keeps changing the number of chains amid the faults (S1 to S9).
 func (w *world) moving() {
-	m := &moves{world: w, movers: map[*replica]*mover{}, tenures: map[view.ChainID]view.Tenure{}, decided: map[view.Move]bool{}}
-	m.handed, m.releases, m.vouched = map[view.Move]view.Stage{}, map[release]bool{}, map[view.Move]time.Duration{}
+	m := w.bootForMoves()
 	defer m.tasks.stop()
-	w.moves = m
-	w.boot()
-	for i := range 12 {
-		key := fmt.Sprint("counter:", i*i*i)
-		c := &counter{key: key, get: parse("GET " + key), incr: parse("INCR " + key), told: map[int]bool{}}
-		m.counters = append(m.counters, c)
-		m.keepAsking(c)
-	}
 	m.keepMoving()
 	m.keepGiving()
 	w.run(w.upTo(w.leases(5)))
@@ -58,6 +49,8 @@ func (w *world) moving() {
 		m.checkTheMoment()
 		m.checkMovesEnd()
 	}
+	m.forgetMoves()
+	m.checkMovesEnd()
 }
 
 func (m *moves) keepMoving() {
@@ -177,6 +170,9 @@ func (m *moves) checkStanding(order view.Move, reply move.Reply) {
 func (m *moves) checkMovesEnd() {
 	unfinished := func(o *oracle) bool {
 		state, t := m.manager.state, m.tenureOf(o.id)
+		if state.Chains[o.id].Gone && t.Unborn { // A rebuild has called its split off.
+			return false
+		}
 		slots, any := state.SlotsOf(o.id)
 		if !any {
 			slots = view.NoSlots

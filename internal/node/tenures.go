@@ -1,0 +1,47 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// storedTenures returns the last tenure in each log that has one. No replica may have started yet.
+func storedTenures(s *store.Store) map[view.ChainID]view.Tenure {
+	tenures := map[view.ChainID]view.Tenure{}
+	for _, id := range s.Chains() {
+		if t, found := lastTenure(s.Chain(id)); found {
+			tenures[id] = t
+		}
+	}
+	return tenures
+}
+
+func lastTenure(disk *store.Chain) (view.Tenure, bool) {
+	if !disk.Lacking() {
+		_, unapplied := disk.Recover()
+		for _, e := range slices.Backward(unapplied) {
+			if kv.IsMoveStep(e.Effects) {
+				return kv.TenureIn(e.Effects)
+			}
+		}
+	}
+	state := disk.Read()
+	defer state.Close()
+	t, found := kv.TenureOf(state)
+	return t, found && state.Err() == nil
+}
+
+// reportTenure tells of the tenure that was on the disk, unless the replica has applied as much. applied may be nil.
+func (n *node) reportTenure(report *view.NodeReport, id view.ChainID, applied *view.Tenure) {
+	stored, found := n.tenures[id]
+	if !found || applied != nil && (*applied == stored || applied.Epoch() > stored.Epoch()) {
+		return
+	}
+	if report.Tenures == nil {
+		report.Tenures = map[view.ChainID]view.Tenure{}
+	}
+	report.Tenures[id] = stored
+}
