@@ -65,6 +65,10 @@ func problems(s *control.Status, f findings) []control.Problem {
 	}
 	found = append(found, chainProblems(s, f)...)
 	found = append(found, reshaping(s)...)
+	if s.Reshaped() && slices.ContainsFunc(f.diagnoses, func(d plan.Diagnosis) bool { return d.Tidying }) {
+		add("A split or merge has ended, and the second copy of the moved keys is still being dropped.",
+			"None needed. It goes once the chain that has those keys is whole. `picket status --wait 1h` waits for that.")
+	}
 	for _, n := range s.Nodes {
 		if q := n.Quarantine; q != nil && !n.Draining {
 			add(fmt.Sprintf("Node %s is quarantined: %s (strike %d).", n.Name, q.Reason, q.Strikes),

@@ -28,7 +28,10 @@ const (
 type Diagnosis struct {
 	Health Health
 	// Writable says that the head has just reported that it takes writes in the newest view, and that no member's disk hangs in writes.
+	// If only the managers cannot reach the head of a whole chain, the other members' word will do. No slot may be closed.
 	Writable bool
+	// Tidying says that its last move has ended, and that it has yet to log that, or to drop the rows that are not its own (S8).
+	Tidying bool
 	// Problem says in a few words what is wrong, the same words for every chain with that problem.
 	Problem string
 	// WaitingFor lists the nodes that the chain waits for.
@@ -65,7 +68,12 @@ func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 		if d.Health == Whole {
 			d.Keepers = keepers[c.View.Chain]
 		}
-		d.Writable = len(c.members) > 0 && c.members[0].says != nil && c.members[0].says.Writable && c.hungInWrites() == 0 && !c.lacksRows()
+		headIsReady := len(c.members) > 0 && c.members[0].says != nil && c.members[0].says.Writable
+		if d.Health == Whole && c.headIsOnlyCutOff(seen) {
+			headIsReady = true
+		}
+		d.Writable = headIsReady && c.hungInWrites() == 0 && !c.lacksRows() && !c.closesMovingSlots()
+		d.Tidying = c.Move == nil && c.tenure() != nil && !c.tidy() && !c.lacksRows()
 		for _, l := range c.Learners {
 			if l.Source == "" {
 				continue
@@ -79,6 +87,20 @@ func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 		all[id] = d
 	}
 	return all
+}
+
+// headIsOnlyCutOff reports whether the head has been unheard for so long that its chain-mates would have called it silent,
+// and they all report in the open view. The caller must know that none of them complains (M2).
+func (c *draft) headIsOnlyCutOff(seen *Observations) bool {
+	return len(c.members) > 1 && seen.quietFor(c.members[0].Node, c.now) > awayAfter.of(c.settings.Lease) &&
+		!slices.ContainsFunc(c.members[1:], func(m member) bool {
+			return !m.node.reached || m.says == nil || m.says.Opened != c.View.Number || len(m.says.Silent) > 0
+		})
+}
+
+// closesMovingSlots reports whether the chain may have forgotten a step of its move, and so serves only its other slots (S6).
+func (c *draft) closesMovingSlots() bool {
+	return c.Move != nil && c.Move.From == c.View.Chain && c.restartedIn(*c.Move)
 }
 
 // keepers finds the copies from earlier views that have had time to be dropped.
@@ -157,6 +179,9 @@ func (c *draft) diagnose() Diagnosis {
 	case c.lacksRows():
 		return Diagnosis{Health: Down, Problem: "has restarted from disks that are older than a move, and lacks the keys of some of its slots",
 			Remedy: "bring back its newer disks, or restore a backup into a new cluster"}
+	case c.closesMovingSlots():
+		return Diagnosis{Health: Down, Problem: "has restarted amid a split or merge, and refuses the keys of the moving slots until the move's other chain has opened",
+			Remedy: "mend that other chain; its nodes are needed even if it has no slots yet"}
 	case len(c.members) < c.settings.Replicas:
 		return c.diagnoseShort()
 	case !c.resized():
