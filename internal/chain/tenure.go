@@ -20,8 +20,9 @@ type tenancy struct {
 	// parked are the writes whose slots are changing hands, oldest first. Other slots' writes pass them.
 	parked []heldWrite
 	// draining are the slots from which no transfer may begin, so that those under way can end before a freeze.
-	draining view.Range
-	tap      func([]kv.Entry)
+	draining  view.Range
+	hasTenure bool // in its state; if not, tenure is the first
+	tap       func([]kv.Entry)
 }
 
 // Slotted is a Read or a Write for one slot.
@@ -52,14 +53,14 @@ func (g *Gate) Served() view.Range {
 func (r *Replica) Tenure() view.Tenure { return r.tenure }
 
 func (r *Replica) readTenure(state kv.Reader) {
-	r.tenure, _ = kv.TenureOf(state)
+	r.tenure, r.hasTenure = kv.TenureOf(state)
 	r.lastStep = 0
 	r.noteSteps(r.log.entries)
 	r.publishSlots()
 }
 
 func (r *Replica) publishSlots() {
-	if r.tenure.Epoch() == 0 { // It has logged none. A rebuild may correct the number of chains that the cluster began with (M5).
+	if !r.hasTenure { // A rebuild may correct the number of chains that the cluster began with (M5).
 		r.tenure = view.FirstTenure(r.chain, r.settings.ChainsAtInit())
 	}
 	served := r.view.Restart.Served(&r.tenure)
@@ -132,7 +133,7 @@ func (r *Replica) followApplied(upTo view.Seq) {
 		return
 	}
 	if last := r.log.between(upTo-1, upTo)[0]; isStep(last) {
-		r.tenure, _ = kv.TenureIn(last.Effects)
+		r.tenure, r.hasTenure = kv.TenureIn(last.Effects)
 		r.host.Changed() // The node must know where the slots have gone before a request is turned away.
 		r.publishSlots()
 		if r.tenure.Stage == view.Released || r.tenure.Stage == view.Cancelled {

@@ -184,7 +184,11 @@ func Settle(epoch view.Epoch, slots view.Range, owed view.Release, applied view.
 // was settled, as they may have if it has restarted from old disks. The rows that it has of those are out of date (S6).
 func SettleAs(h view.Holding, slots view.Range, applied view.Position) Step {
 	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool) {
-		return Settle(h.Epoch, h.Splits.HeldSince(t.Settled, slots), h.Owed, applied)(t, state, turn)
+		kept := slots
+		if !kv.RestorationOf(state).Done { // A restore fills the managers' slots, under a tenure of an earlier epoch.
+			kept = h.Splits.HeldSince(t.Settled, slots)
+		}
+		return Settle(h.Epoch, kept, h.Owed, applied)(t, state, turn)
 	}
 }
 
