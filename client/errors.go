@@ -82,6 +82,15 @@ func (e *RefusedError) Is(target error) bool {
 // evidenceMark comes before a refusal's key and value, which are users' text.
 const evidenceMark = ": key "
 
+// stepIn returns the number of a refusal's step, or 0. The server puts it after a script's words, and before a user's key and value.
+func stepIn(text string) (number int) {
+	if at := strings.LastIndex(text, "(TXN step "); at >= 0 && strings.HasSuffix(text, ")") {
+		text = text[at+len("(TXN "):]
+	}
+	fmt.Sscanf(text, "step %d", &number)
+	return number
+}
+
 // withFirstUse explains err by the server's text, which starts with what became of the ID's first use.
 func withFirstUse(err error, text string) error {
 	for _, first := range []error{ErrFirstApplied, ErrFirstRefused} {
@@ -138,10 +147,7 @@ func judgeWords(err error) failure {
 	case "INDOUBT":
 		return failure{retry: true, mayHaveApplied: true}
 	case "REFUSED", "HELD":
-		refusal := &RefusedError{Reason: text}
-		_, step, _ := strings.Cut(text, "step ")
-		fmt.Sscanf(step, "%d", &refusal.Step)
-		refusal.Step-- // The server counts from 1.
+		refusal := &RefusedError{Reason: text, Step: stepIn(text) - 1} // The server counts from 1.
 		_, evidence, _ := strings.Cut(text, evidenceMark)
 		if n, _ := fmt.Sscanf(evidence, "%q, found %q", &refusal.Key, &refusal.Found); n == 1 {
 			fmt.Sscanf(evidence, "%q..., found %q", &refusal.Key, &refusal.Found)
