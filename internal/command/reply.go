@@ -1,6 +1,9 @@
 package command
 
-import "strconv"
+import (
+	"strconv"
+	"strings"
+)
 
 // Protocol is the version of RESP that a connection has chosen with HELLO.
 type Protocol int
@@ -15,7 +18,12 @@ const (
 func AppendSimple(out []byte, status string) []byte { return appendLine(out, '+', status) }
 
 // AppendError appends an error. The text starts with its prefix, such as ERR.
-func AppendError(out []byte, text string) []byte { return appendLine(out, '-', text) }
+//
+// It may quote what a player has chosen. go-redis sends a whole pipeline again if Redis's error for a read-only replica
+// is anywhere in a text, so the start of that is escaped, as in a Go string.
+func AppendError(out []byte, text string) []byte {
+	return appendLine(out, '-', strings.ReplaceAll(text, "-READONLY", `\x2dREADONLY`))
+}
 
 // AppendInt appends an integer.
 func AppendInt(out []byte, n int64) []byte { return appendNumber(out, ':', n) }

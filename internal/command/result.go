@@ -82,7 +82,7 @@ func (r result) encode(out []byte, p Protocol) []byte {
 	case resultStatus:
 		return appendLine(out, '+', r.text)
 	case resultError:
-		return appendLine(out, '-', r.text)
+		return AppendError(out, string(r.text))
 	case resultNullArray:
 		return AppendNullArray(out, p)
 	case resultArray, resultSet, resultMap:
