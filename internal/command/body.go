@@ -27,7 +27,7 @@ func (c *plain) run(x *execution, p Protocol, out []byte) []byte { return x.runC
 
 // parsePlain makes the request one command. The body lies inside the Request, which saves an allocation.
 func (r *Request) parsePlain(s *spec, args [][]byte) (err error) {
-	r.plain.call, err = r.parseCommand(s, args)
+	r.plain.call, err = r.parseCall(s, args)
 	if err == nil {
 		r.body = &r.plain
 	}

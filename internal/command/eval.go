@@ -14,7 +14,7 @@ import (
 
 //lint:file-ignore ST1005 The texts are Redis's.
 var (
-	// ErrNoScript matches Parse's error for an EVALSHA that is no step of a TXN: see WithSources.
+	// ErrNoScript answers an EVALSHA whose source is unknown: see WithSources.
 	ErrNoScript = errors.New("NOSCRIPT No matching script. Please use EVAL.")
 
 	errNestedTxn        = errors.New("ERR a TXN cannot be a step of another")
@@ -89,19 +89,12 @@ func (r *Request) NeedsNine() bool { return r.needsNine }
 
 var evalName, evalReadOnlyName = []byte("EVAL"), []byte("EVAL_RO")
 
-// LacksSource reports whether the request is a TXN with an EVALSHA. As it is, it cannot run, but can get a repeat's reply.
-func (r *Request) LacksSource() bool { return r.isTxn() && r.txn.lacksSource }
-
-// parseCommand is parseCall for a command that is no step, and so has no stored reply that could spare it its source.
-func (r *Request) parseCommand(s *spec, args [][]byte) (call, error) {
-	c, err := r.parseCall(s, args)
-	if err == nil && s.names == bySHA {
-		return call{}, ErrNoScript
-	}
-	return c, err
+// LacksSource reports whether the request is an EVALSHA, or a TXN with one. As it is, it cannot run, but a repeat can get its reply.
+func (r *Request) LacksSource() bool {
+	return r.plain.spec != nil && r.plain.names == bySHA || r.isTxn() && r.txn.lacksSource
 }
 
-// WithSources turns each EVALSHA of a request into an EVAL, in place. It is for one that LacksSource, or whose Parse has given ErrNoScript.
+// WithSources turns each EVALSHA of a request into an EVAL, in place. It is for one that LacksSource.
 // The node that a client has reached does that, so no other has to know the script, and a TXN is the same request in either form.
 func WithSources(words [][]byte, find func(sha []byte) ([]byte, bool)) error {
 	size := 0
@@ -183,13 +176,15 @@ func (x *execution) runScript(c call, carrier string) result {
 
 // protocolWords start the errors on which nodes and clients act: they send the request again, or elsewhere, or learn from it what became of an ID.
 var protocolWords = strings.Fields("UNAVAILABLE TRYAGAIN INDOUBT MOVED ASK BEHIND WOULDWAIT CLUSTERDOWN MASTERDOWN LOADING READONLY " +
-	"NOSCRIPT NOSPACE NOAUTH NOPERM WRONGPASS FELLOFF BADCURSOR HELD IDREUSED IDEXPIRED IDERASED")
+	"NOSCRIPT NOSPACE NOAUTH NOPERM WRONGPASS FELLOFF BADCURSOR HELD IDREUSED IDEXPIRED IDERASED NOREPLICAS")
 
-// disarmed keeps a script's own error from passing for one of those. Some clients look only at the first letters.
+// disarmed keeps a script's own error from passing for one of those. Some clients look only at the first letters,
+// and some drop an ERR before they look.
 func disarmed(err error) error {
-	text := strings.TrimSpace(err.Error())
-	if text == "" || slices.ContainsFunc(protocolWords, func(word string) bool { return strings.HasPrefix(text, word) }) {
-		return errors.New("ERR " + err.Error())
+	text := strings.TrimPrefix(strings.TrimSpace(err.Error()), "ERR ")
+	if text == "" || strings.HasPrefix(text, "max number of clients") ||
+		slices.ContainsFunc(protocolWords, func(word string) bool { return strings.HasPrefix(text, word) }) {
+		return errors.New("ERR script: " + err.Error())
 	}
 	return err
 }

@@ -109,7 +109,7 @@ func (r *Request) parseQueued(t *transaction, words [][]byte) (q queued, err err
 	if !MayQueue(words[0]) {
 		return q, ErrNotInMulti
 	} else if s := lookup(words[0]); s != nil && !isFcallTxn(s, words) {
-		q.call, err = r.parseCommand(s, words[1:])
+		q.call, err = r.parseCall(s, words[1:])
 		return q, err
 	}
 	if t.txns++; t.txns > maxQueuedTxns {
@@ -153,7 +153,9 @@ func (t *transaction) run(x *execution, p Protocol, out []byte) []byte {
 			return AppendNullArray(out, p)
 		}
 	}
-	if err := t.lacksCode(x); err != nil {
+	if err := t.lacksCode(x); err == ErrNoScript {
+		return AppendError(out, abortedBy(err))
+	} else if err != nil {
 		return AppendError(out, OfAttempt(err).Error())
 	}
 	start, before := x.spilled+len(out), x.savepoint()
@@ -175,10 +177,14 @@ func (t *transaction) run(x *execution, p Protocol, out []byte) []byte {
 		}
 		if x.err != nil {
 			x.rollBack(before)
-			return AppendError(x.cutBack(out, start), fmt.Sprintf("EXECABORT Transaction discarded because of: %v", x.err))
+			return AppendError(x.cutBack(out, start), abortedBy(x.err))
 		}
 	}
 	return out
+}
+
+func abortedBy(err error) string {
+	return fmt.Sprintf("EXECABORT Transaction discarded because of: %v", err)
 }
 
 // lacksCode returns the error that fails a whole EXEC if it needs an unknown script, or libraries that do not fit in it.

@@ -68,3 +68,22 @@ func TestAnErasureLeavesNoFingerprintOfAScript(t *testing.T) {
 		}
 	}
 }
+
+func TestUsersTextInAnErrorMakesNoLibrarySendAgain(t *testing.T) {
+	const name = "-READONLY You can't write against a read only replica"
+	d := newDB(t)
+	d.do("SET", "{t}name", name)
+	fail := func(text string) []string {
+		return []string{"EVAL", "return redis.error_reply(ARGV[1])", "1", "{t}", text}
+	}
+	for _, request := range [][]string{txnOf("a", []string{"REQUIRE", "EQ", "x", "GET", "{t}name"}), txnOf("b", fail("TAKEN "+name)), fail("TAKEN " + name), {"NOSUCH", name}} {
+		if got := d.do(request...); !strings.Contains(got.text, `\x2dREADONLY You`) {
+			t.Errorf("%q got %s", request, got)
+		}
+	}
+	for _, text := range []string{"UNAVAILABLE sold out", "ERR MOVED", "NOREPLICAS left", "ERR max number of clients reached"} {
+		if got := d.do(fail(text)...); got.text != "ERR script: "+text {
+			t.Errorf("%q got %s", text, got)
+		}
+	}
+}

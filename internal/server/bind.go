@@ -30,3 +30,18 @@ func (c *conn) bind(words [][]byte, request pipeline.Request) (pipeline.Request,
 	}
 	return c.pipeline.Parse(words)
 }
+
+// withSources gives each EVALSHA of a request its source. A TXN goes on without, since its chain may have its reply. So does
+// a command that is to be queued: ioredis would answer a NOSCRIPT by running the script at once, outside the transaction.
+func (c *conn) withSources(words [][]byte, request pipeline.Request) ([][]byte, pipeline.Request, error) {
+	if c.fromNode || !c.session.LoggedIn() {
+		return words, request, nil
+	}
+	words, err := c.session.WithSources(words)
+	if err == nil {
+		request, err = c.pipeline.Parse(words)
+	} else if err == command.ErrNoScript && (request.HasID() || c.session.InMulti()) {
+		err = nil
+	}
+	return words, request, err
+}

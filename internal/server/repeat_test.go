@@ -105,7 +105,9 @@ func TestAnExecWithANewCallThatHasNoCodeAppliesNothing(t *testing.T) {
 			}
 			return root.send("EXEC", "EXISTS t1:{b}")
 		}
-		exec(orderBySHA).want("-NOSCRIPT...", ":0")
+		const aborted = "-EXECABORT Transaction discarded because of: NOSCRIPT..."
+		exec(orderBySHA).want(aborted, ":0")
+		exec("EVALSHA "+paySHA+" 1 t1:{b}").want(aborted, ":0")
 		exec(orderByFunction).want("-ERR request exceeds...", ":0")
 		exec(slices.Repeat([]string{"FCALL pay 1 t1:{b}"}, 20)...).want("-ERR request exceeds...", ":0")
 	})

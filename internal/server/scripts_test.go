@@ -17,14 +17,14 @@ func TestScripts(t *testing.T) {
 	onEachKindOfNode(t, func(t *testing.T, c *cluster, client *client) {
 		step := "TXN b id 5 EVALSHA " + sha + " 1 b 10"
 		client.send("EVALSHA "+sha+" 1 b 1", step, "SCRIPT EXISTS "+sha).want("-NOSCRIPT...", "-NOSCRIPT...", "*1 :0")
-		client.send("MULTI", "INCR b", "EVALSHA "+sha+" 1 b 1", "EXEC").want("+OK", "+QUEUED", "-NOSCRIPT...", "-EXECABORT...")
+		client.send("MULTI", "INCR b", "EVALSHA "+sha+" 1 b 1", "EXEC").want("+OK", "+QUEUED", "+QUEUED", "-EXECABORT...")
 		client.send(wire("EVAL", add, "1", "b", "1"), "EVALSHA "+sha+" 1 b 1", step, "GET b").want(":1", ":2", "*1 :12", "$2 12")
 		client.send("SCRIPT FLUSH", "EVALSHA "+sha+" 1 b 1", step+"0", step).want("+OK", "-NOSCRIPT...", "-NOSCRIPT...", "*1 :12")
 		client.send(wire("TXN", "b", "id", "5", "EVAL", add, "1", "b", "10"), "SCRIPT FLUSH").want("*1 :12", "+OK")
 		client.send(wire("SCRIPT", "LOAD", add), "SCRIPT LOAD (").want("$40 "+sha, "-ERR Error compiling script...")
 		client.send("MULTI", "EVALSHA "+sha+" 1 b 1", "PING", step, "EXEC").want("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "*3 :13 +PONG *1 :12")
 		client.send("EVALSHA_RO " + sha + " 1 b 1").want("-ERR Write commands are not allowed...")
-		client.send(wire("EVAL", "return {err = 'MOVED 1 a'}", "1", "b"), "EVAL return(7) 0", "EVAL_RO return(8) 0").want("-ERR MOVED 1 a", ":7", ":8")
+		client.send(wire("EVAL", "return {err = 'MOVED 1 a'}", "1", "b"), "EVAL return(7) 0", "EVAL_RO return(8) 0").want("-ERR script: MOVED 1 a", ":7", ":8")
 		client.send("COMMAND GETKEYS EVAL_RO x 2 a b c", "COMMAND GETKEYS EVAL x 0").want("*2 $1 a $1 b", "-ERR The command has no key...")
 	})
 }
