@@ -1,38 +1,38 @@
 package backup
 
 import (
+	"cmp"
 	"log/slog"
 	"net"
+	"slices"
 
 	"github.com/tallow-arcade/picket/internal/transport"
 )
 
-// audited names the requests that begin an operator's action. The steps that follow them, and mere questions, would flood the log.
-var audited = map[action]string{
-	actSnapshot:   "backup",
-	actHold:       "cut",
-	actSeed:       "restore-chain",
-	actStartOver:  "restore-chain",
-	actRestoreTag: "restore-tag",
-	actSealTag:    "restore-tag",
-	actUnseal:     "unseal",
-	actErase:      "erase",
-	actAcceptTime: "accept-time",
-	actSeal:       "restore",
-	actDigest:     "verify",
-	actDisown:     "disown",
-	actKeep:       "keep",
-	actPurge:      "purge",
+// unaudited are the requests that would flood the log: mere questions, and the steps of an action whose start is logged.
+// Every other request is logged, so a new one cannot be forgotten.
+var unaudited = []action{
+	actPosition, actChanges, actOldest, actHeads, actManagers, actInspect, actRecall,
+	actRelease, actArchived, actFill, actInstall, actFillTag, actStandBy, actReport, actDeliver, actSettle,
+}
+
+// auditNames has the operator's word for a request, where that is another than the wire's.
+var auditNames = map[action]string{
+	actSnapshot:  "backup",
+	actHold:      "cut",
+	actSeed:      "restore-chain",
+	actStartOver: "restore-chain",
+	actSealTag:   "restore-tag",
+	actStageTag:  "restore-tag",
+	actSeal:      "restore",
+	actDigest:    "verify",
 }
 
 // audit logs who asked. A scrub is the cluster's own doing.
 func audit(logger *slog.Logger, conn net.Conn, r request) {
-	name := audited[r.Action]
-	if r.Action == actStageTag && r.Last {
-		name = audited[actSealTag]
-	}
 	scrub := r.Action == actDigest && r.Scrub && transport.Holds(transport.Server, conn)
-	if name != "" && !scrub {
-		logger.Info("admin action", "action", name, "by", transport.CallerOf(conn), "chain", r.Chain)
+	if scrub || slices.Contains(unaudited, r.Action) || r.Action == actStageTag && !r.Last {
+		return
 	}
+	logger.Info("admin action", "action", cmp.Or(auditNames[r.Action], string(r.Action)), "by", transport.CallerOf(conn), "chain", r.Chain)
 }

@@ -33,7 +33,8 @@ func TestACallerCannotPassAnActionOffAsAScrub(t *testing.T) {
 	conn, other := net.Pipe()
 	defer conn.Close()
 	defer other.Close()
-	for act := range audited {
+	for _, act := range []action{actSnapshot, actHold, actSeed, actStartOver, actRestoreTag, actSealTag, actUnseal, actErase,
+		actAcceptTime, actSeal, actDigest, actDisown, actKeep, actPurge, actTrustIDs} {
 		var log bytes.Buffer
 		if audit(slog.New(slog.NewTextHandler(&log, nil)), conn, request{Action: act, Scrub: true}); (log.Len() == 0) != (act == actDigest) {
 			t.Errorf("%s is logged as %q", act, &log)
