@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -40,11 +41,13 @@ func Purge(ctx context.Context, options Options) (*Purged, error) {
 		return nil, err
 	}
 	defer c.close()
-	status := c.status.Load()
-	for _, chain := range slices.Concat(status.Chains, status.Slotless) {
-		if chain.Health == string(plan.Down) {
-			return nil, fmt.Errorf("chain %d is down, and a purge could delete the last good copy of its data; nothing was changed; see `picket status`", chain.ID)
+	for due := time.Now().Add(reportsWithin); expectNoneDown(c.status.Load()) != nil && time.Now().Before(due); c.refresh(ctx) {
+		if !wait.Sleep(ctx, 100*time.Millisecond) {
+			return nil, ctx.Err()
 		}
+	}
+	if err := expectNoneDown(c.status.Load()); err != nil {
+		return nil, fmt.Errorf("%w, and a purge could delete the last good copy of its data; nothing was changed; see `picket status`", err)
 	}
 	nodes, result := c.status.Load().Nodes, &Purged{Began: began, Horizon: began}
 	progress := Progress{Stage: "purging", Total: int64(len(nodes))}
@@ -66,6 +69,22 @@ func Purge(ctx context.Context, options Options) (*Purged, error) {
 	}
 	group.Wait()
 	return result, ctx.Err()
+}
+
+// reportsWithin is how long a new leader may take to hear from every chain.
+const reportsWithin = 3 * time.Second
+
+// expectNoneDown fails unless every chain is known to have members that hold all its data.
+func expectNoneDown(status *control.Status) error {
+	if status.Leader == "" {
+		return errors.New("no manager leads, so any chain may be down")
+	}
+	for _, chain := range slices.Concat(status.Chains, status.Slotless) {
+		if slices.Contains([]plan.Health{plan.Down, plan.Unheard, plan.Halted}, plan.Health(chain.Health)) {
+			return fmt.Errorf("chain %d is %s", chain.ID, chain.Health)
+		}
+	}
+	return nil
 }
 
 func (p *Purged) add(node nodePurged, err error) {
