@@ -44,8 +44,8 @@ func (m *Manifest) portions(slots view.Range) (portions []command.Portion) {
 }
 
 // regroup reads the whole backup, and so checks it too.
-func (s *source) regroup(ctx context.Context, c *cluster) (*regrouping, error) {
-	g := &regrouping{source: s, to: c.layout, transfers: command.NewReposting(c.layout, c.settings.ChainsAtInit()), ended: map[view.ChainID][]command.Serial{}}
+func (s *source) regroup(ctx context.Context, c *cluster, to view.Layout) (*regrouping, error) {
+	g := &regrouping{source: s, to: to, transfers: command.NewReposting(to, c.settings.ChainsAtInit()), ended: map[view.ChainID][]command.Serial{}}
 	excerpts, err := s.excerpts(ctx, c.Options)
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func (m *Manifest) lacking(slots view.Range) (chains []view.ChainID) {
 	return chains
 }
 
-// fits reports whether each of the cluster's chains can be given what the backup's chain of that number had, as it is.
-func (c *cluster) fits(m *Manifest) bool {
-	return m.Layout == nil && len(m.Chains) == c.settings.ChainsAtInit() && slices.Equal(m.layout(), c.layout)
+// fits reports whether each chain of a layout can be given what the backup's chain of that number had, as it is.
+func (c *cluster) fits(m *Manifest, layout view.Layout) bool {
+	return m.Layout == nil && len(m.Chains) == c.settings.ChainsAtInit() && slices.Equal(m.layout(), layout)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -53,7 +52,7 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	} else if slices.ContainsFunc(options.Empty, func(id view.ChainID) bool { return !slices.Contains(missing, id) }) {
 		return nil, unchanged(fmt.Errorf("--empty is only for the chains that the backup lacks, which are %v", missing))
 	}
-	if !c.fits(s.Manifest) && c.settings.Format < format.Nine {
+	if !c.fits(s.Manifest, c.layout) && c.settings.Format < format.Nine {
 		return nil, unchanged(fmt.Errorf("the backup has %d chains and the cluster has %d; run `picket upgrade` first", s.ChainCount(), len(c.layout)))
 	}
 	held, err := c.restorations(ctx)
@@ -64,9 +63,9 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 		return nil, unchanged(errReshaping)
 	}
 	restored := new(Restored)
-	name := fmt.Sprint(s.ID(), atCut, s.cuts)
+	name, layout, chains := sealName(s, c.layout), c.layout, chainsIn(c.layout)
 	if begun, began := begunIn(held); began {
-		id, cuts := parseName(begun)
+		id, cuts, mark := parseName(begun)
 		if id != s.ID() && cuts >= 0 {
 			older, err := openSourceWithin(ctx, options, location, cuts)
 			if err != nil {
@@ -81,25 +80,28 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 		}
 		if id == s.ID() {
 			name = begun
+			if layout, chains, err = c.layoutBegun(mark, name, held); err != nil {
+				return nil, c.refuse(ctx, name, err)
+			}
 		}
 	}
 	restored.Doubt = s.doubt(ctx, false)
 	for _, share := range c.layout {
 		lacking := slices.DeleteFunc(s.lacking(share.Range), func(id view.ChainID) bool { return slices.Contains(options.Empty, id) })
-		if at := held[share.Chain]; at.Backup == name && at.Done {
+		if at := held[share.Chain]; at.Backup == name && at.Done || !slices.Contains(chains, share.Chain) {
 			restored.Earlier++
 		} else if len(lacking) > 0 {
 			restored.Sealed, restored.Lacking = append(restored.Sealed, share.Chain), slices.Compact(append(restored.Lacking, s.lacking(share.Range)...))
 		}
 	}
 
-	if err = c.tellHeads(ctx, "checking the cluster", actInspect, name); err == nil && restored.Earlier == len(c.layout) {
+	if err = c.tellHeads(ctx, "checking the cluster", chains, actInspect, name); err == nil && restored.Earlier == len(c.layout) {
 		err = final(errors.New("this backup has been restored here already, and clients may have changed the data since"))
 	}
 	if err != nil {
 		return nil, c.refuse(ctx, name, err)
 	}
-	filling, err := c.prepare(ctx, s)
+	filling, err := c.prepare(ctx, s, layout)
 	if err != nil && slices.ContainsFunc(held, kv.Restoration.UnderWay) {
 		return nil, unfinished(err)
 	} else if err != nil {
@@ -112,18 +114,18 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 	}
 
 	// Every chain is sealed before any is filled, or a client could take one that is still empty for restored.
-	err = c.tellHeads(ctx, "sealing", actSeal, name)
+	err = c.tellHeads(ctx, "sealing", chains, actSeal, name)
 	if err == nil && !slices.ContainsFunc(held, hasRows) {
 		err = c.expectSameSlots(ctx)
 	}
 	if isFinal(err) { // A client has written since the first look, or a move has begun.
 		return nil, c.refuse(ctx, name, err)
 	} else if err == nil {
-		err = eachChain(ctx, chainsIn(c.layout), c.Parallel, func(ctx context.Context, id view.ChainID) error {
+		err = eachChain(ctx, chains, c.Parallel, func(ctx context.Context, id view.ChainID) error {
 			if slices.Contains(restored.Sealed, id) { // Its wallets would read as nil, and its request IDs apply again.
 				return nil
 			}
-			slots, _ := slotsIn(c.layout, id)
+			slots, _ := slotsIn(layout, id)
 			empty := s.lacking(slots)
 			return c.fill(ctx, filling.withBlindSpots(s.blindSpots(empty)), request{Chain: id, Backup: name, AfterLoss: len(empty) > 0 || s.isTorn()})
 		})
@@ -167,12 +169,12 @@ type filling struct {
 }
 
 // prepare reads the whole backup, so that no chain is sealed for one that is damaged.
-func (c *cluster) prepare(ctx context.Context, s *source) (filling, error) {
-	if c.fits(s.Manifest) {
+func (c *cluster) prepare(ctx context.Context, s *source, layout view.Layout) (filling, error) {
+	if c.fits(s.Manifest, layout) {
 		total, _ := s.Bytes()
 		return filling{supply: s.chunks, size: s.size, total: total}, s.check(ctx, c.Options, nil)
 	}
-	g, err := s.regroup(ctx, c)
+	g, err := s.regroup(ctx, c, layout)
 	if err != nil {
 		return filling{}, err
 	}
@@ -180,23 +182,10 @@ func (c *cluster) prepare(ctx context.Context, s *source) (filling, error) {
 		c.Listed(&Mended{Manifest: s.Manifest, Crossings: g.crossings})
 	}
 	with := filling{supply: g.chunks, size: g.size, finish: g.finish}
-	for _, share := range c.layout {
+	for _, share := range layout {
 		with.total += g.size(share.Chain)
 	}
 	return with, nil
-}
-
-// A whole cluster is sealed under the backup's ID and the number of its cut, so that a later call finds that cut in an archive that has grown.
-const atCut = " at cut "
-
-// parseName returns -1 cuts for any other name.
-func parseName(name string) (id string, cuts int64) {
-	id, number, _ := strings.Cut(name, atCut)
-	cuts, err := strconv.ParseInt(number, 10, 64)
-	if err != nil {
-		return name, -1
-	}
-	return id, cuts
 }
 
 // begunIn returns the name of a restore that some chain has had, and if it can, of an unfinished one.
@@ -241,7 +230,7 @@ func (c *cluster) refuse(ctx context.Context, name string, why error) error {
 	held, err := c.restorations(ctx)
 	filled := slices.ContainsFunc(held, hasRows)
 	if err == nil && !filled && strings.Contains(name, atCut) && slices.Contains(held, kv.Restoration{Backup: name}) {
-		err = c.tellHeads(ctx, "unsealing", actUnseal, name)
+		err = c.tellHeads(ctx, "unsealing", chainsIn(c.layout), actUnseal, name)
 	}
 	if err != nil {
 		return fmt.Errorf("%w; some chains may still be sealed (%w), and running this again opens them", why, err)
@@ -285,9 +274,9 @@ func unfinished(err error) error {
 	return fmt.Errorf("%w; the restore is unfinished, and the chains that it has begun refuse clients; run it again to carry on", err)
 }
 
-// tellHeads sends every head the same request.
-func (c *cluster) tellHeads(ctx context.Context, stage string, act action, name string) error {
-	return c.stage(ctx, stage, chainsIn(c.layout), func(ctx context.Context, id view.ChainID) error {
+// tellHeads sends the chains' heads the same request.
+func (c *cluster) tellHeads(ctx context.Context, stage string, chains []view.ChainID, act action, name string) error {
+	return c.stage(ctx, stage, chains, func(ctx context.Context, id view.ChainID) error {
 		_, err := c.askHead(ctx, request{Action: act, Chain: id, Backup: name}, nil)
 		return err
 	})
