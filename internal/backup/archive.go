@@ -134,6 +134,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	if err != nil {
 		return err
 	}
+	s.begun = true
 	switch {
 	case m.CutAt.IsZero() || len(m.Missing()) > 0:
 		return errors.New("that backup is partial or of an earlier release, so no archive can go on from it; choose a new folder")
@@ -187,11 +188,11 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 				next = time.Now().Add(min(a.Every, time.Second))
 			}
 			if r.unwritten == nil {
-				err = r.advance(ctx, r.active(), nil) // The chains that work must not fall off their feeds.
+				err = r.advance(ctx, r.readable(ctx, r.active()), nil) // The chains that work must not fall off their feeds.
 			}
 		} else if err == nil {
-			r.tailer.forget(ctx, r.ends(), r.covered)
 			r.announce(ctx)
+			r.prune(ctx)
 		}
 		if ctx.Err() == nil && endsArchive(err) {
 			return fmt.Errorf("%w; this archive can be restored up to its last cut, but cannot go on: start another in a new folder", err)
@@ -229,6 +230,29 @@ func (r *archiver) announce(ctx context.Context) {
 	telling.Wait()
 }
 
+// shortestPruning leaves time to list the rounds and delete some, however often the cuts come.
+const shortestPruning = 2 * time.Second
+
+// prune deletes needless rounds for as long as may pass between two cuts. An outage leaves thousands, and the rest go after later cuts.
+func (r *archiver) prune(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, max(r.Every, shortestPruning))
+	defer cancel()
+	r.tailer.forget(ctx, r.ends(), r.covered)
+}
+
+// expectLastCut fails if the location has lost the end of the archive, since no later cut could then be restored.
+func (r *archiver) expectLastCut(ctx context.Context) error {
+	name := manifestName
+	if r.cuts > 0 {
+		name = cutName(r.cuts)
+	}
+	found, err := r.storage.Exists(ctx, name)
+	if err == nil && !found {
+		err = fmt.Errorf("%s no longer has %s; mount its disk or put the file back, or else start another archive in a new folder", r.storage.location, name)
+	}
+	return err
+}
+
 func (r *archiver) ends() []view.Position {
 	ends := make([]view.Position, r.idsFollowed())
 	for id, files := range r.chains {
@@ -241,7 +265,9 @@ func (r *archiver) ends() []view.Position {
 const attemptsPerCut = 4
 
 func (r *archiver) addCut(ctx context.Context) error {
-	if r.unwritten != nil {
+	if err := r.expectLastCut(ctx); err != nil {
+		return err
+	} else if r.unwritten != nil {
 		return r.write(ctx)
 	}
 	r.covered = r.tailer.written.Load()

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -82,16 +83,26 @@ func (f *follower) admit() {
 }
 
 // advance brings each chain to its place in the cut, or with none to its newest entry.
-// A chain that fails does not stop the others, whose feeds would run out meanwhile.
+// A chain that fails does not stop the others, whose feeds would run out meanwhile. To give one up takes
+// half a minute, so after the first it passes over all that cannot be read.
 func (f *follower) advance(ctx context.Context, chains []view.ChainID, cut []view.Position) error {
 	failures := make([]error, len(chains))
+	var gaveUp atomic.Bool
+	readable := sync.OnceValue(func() []view.ChainID { return f.readable(ctx, chains) })
 	err := eachChain(ctx, chains, f.Parallel, func(ctx context.Context, id view.ChainID) error {
 		var to view.Position
 		if cut != nil {
 			to = cut[id]
 		}
 		i, _ := slices.BinarySearch(chains, id)
+		if gaveUp.Load() && !slices.Contains(readable(), id) {
+			failures[i] = fmt.Errorf("no member of it answers a read; %w", errGaveUp)
+			return nil
+		}
 		failures[i] = f.advanceChain(ctx, id, to)
+		if errors.Is(failures[i], errGaveUp) {
+			gaveUp.Store(true)
+		}
 		return nil
 	})
 	for i, failure := range failures {
@@ -100,6 +111,33 @@ func (f *follower) advance(ctx context.Context, chains []view.ChainID, cut []vie
 		}
 	}
 	return err
+}
+
+// askedAtOnce is how many chains readable waits for at a time. It moves no data, so Options.Parallel does not bound it.
+const askedAtOnce = 128
+
+// readable returns those of the chains that have a member which answers a read just now. The managers may be down too, so it asks the members.
+func (f *follower) readable(ctx context.Context, chains []view.ChainID) []view.ChainID {
+	var answered sync.Map
+	eachChain(ctx, chains, askedAtOnce, func(ctx context.Context, id view.ChainID) error {
+		ctx, enough := context.WithTimeout(ctx, nodeSilence)
+		defer enough()
+		var asking sync.WaitGroup
+		for _, node := range f.chain(id).Members {
+			asking.Go(func() {
+				if _, err := f.ask(ctx, node, request{Action: actPosition, Chain: id}); err == nil || isFinal(err) {
+					answered.Store(id, true)
+					enough()
+				}
+			})
+		}
+		asking.Wait()
+		return nil
+	})
+	return slices.DeleteFunc(slices.Clone(chains), func(id view.ChainID) bool {
+		_, found := answered.Load(id)
+		return !found
+	})
 }
 
 // errMoving ends only one attempt at a cut.

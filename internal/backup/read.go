@@ -34,6 +34,8 @@ type source struct {
 	newest    map[view.ChainID][]File
 	// layouts are those of the backup and of the cuts that have been added, with no repeats.
 	layouts []view.Layout
+	// replaced has the files that only earlier cuts need, since their chain has had a new snapshot, or has gone.
+	replaced map[view.ChainID][]File
 	// recent leads one lost chain on from the cut.
 	recent span
 
@@ -105,7 +107,7 @@ func openSource(ctx context.Context, options Options, location string) (*source,
 
 // openSourceWithin takes no notice of the cuts after the first so many.
 func openSourceWithin(ctx context.Context, options Options, location string, cuts int64) (_ *source, err error) {
-	s := new(source)
+	s := &source{replaced: map[view.ChainID][]File{}}
 	if s.storage, err = openStorage(ctx, location, false); err != nil {
 		return nil, err
 	}
@@ -140,7 +142,13 @@ func openSourceWithin(ctx context.Context, options Options, location string, cut
 		if !to.IsZero() && cut.At.After(to) {
 			s.ranOut = false
 			return false, nil
-		} else if err := s.extend(cut); err != nil {
+		}
+		for id := range cut.Snapshots {
+			if int(id) < len(s.Chains) {
+				s.replaced[id] = append(s.replaced[id], s.Chains[id].files()...)
+			}
+		}
+		if err := s.extend(cut); err != nil {
 			return false, err
 		}
 		s.cuts, s.nextRound, s.newest, sound = s.cuts+1, cut.NextRound, cut.Changes, cut.At
@@ -150,7 +158,9 @@ func openSourceWithin(ctx context.Context, options Options, location string, cut
 		s.ranOut = wantsMore()
 		return s.ranOut, nil
 	})
-	if err != nil {
+	if _, unread := errors.AsType[unreadError](err); unread {
+		return nil, fmt.Errorf("%w; that is no sign of damage, so run this again once the storage works", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w; the cuts before that can be had with --to %s", err, formatTime(sound))
 	}
 	return s, nil
@@ -253,6 +263,11 @@ func Check(ctx context.Context, options Options, location string) (*Manifest, er
 	if err := s.check(ctx, options, nil); err != nil {
 		return nil, err
 	}
+	if options.To.IsZero() {
+		if err := s.checkReplaced(ctx, options); err != nil {
+			return nil, fmt.Errorf("%w; the cut at %s is sound, and only earlier ones need that file", err, formatTime(s.CutAt))
+		}
+	}
 	if err := s.doubt(ctx, false); err != nil {
 		return nil, fmt.Errorf("%w; the cuts up to that at %s are sound", err, formatTime(s.CutAt))
 	}
@@ -277,6 +292,18 @@ func (s *source) check(ctx context.Context, options Options, see func(view.Chain
 			options.report(Progress{Stage: "checking the backup", Done: fileBytes, Total: total, InBytes: true})
 			return ctx.Err()
 		})
+	})
+}
+
+// checkReplaced reads the files that only earlier cuts need.
+func (s *source) checkReplaced(ctx context.Context, options Options) error {
+	return eachChain(ctx, chainsBelow(len(s.Chains)), options.Parallel, func(ctx context.Context, id view.ChainID) error {
+		for _, file := range s.replaced[id] {
+			if err := s.scanFile(ctx, id, file, func(kv.Batch) error { return ctx.Err() }); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 

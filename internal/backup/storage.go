@@ -42,13 +42,15 @@ type storage struct {
 	*blob.Bucket
 	location string
 	folder   bool
+	// begun says that the location has held a backup, finished or not, since it was opened.
+	begun bool
 }
 
 // openStorage takes a folder's path, or s3://bucket/prefix?options.
 func openStorage(ctx context.Context, location string, create bool) (*storage, error) {
 	if !strings.Contains(location, "://") && !strings.HasPrefix(strings.ToLower(location), "s3:") {
 		bucket, err := fileblob.OpenBucket(location, &fileblob.Options{CreateDir: create, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
-		return &storage{bucket, location, true}, err
+		return &storage{Bucket: bucket, location: location, folder: true}, err
 	}
 	u, err := url.Parse(location)
 	if err != nil || u.Scheme != "s3" || u.Host == "" || u.Fragment != "" {
@@ -62,7 +64,7 @@ func openStorage(ctx context.Context, location string, create bool) (*storage, e
 	} else if prefix != "" {
 		bucket = blob.PrefixedBucket(bucket, prefix+"/")
 	}
-	s, silence := &storage{bucket, location, false}, readingSilence
+	s, silence := &storage{Bucket: bucket, location: location}, readingSilence
 	if create {
 		silence = writingSilence
 	}
@@ -78,12 +80,21 @@ func (s *storage) list(ctx context.Context, folder string) (objects []blob.ListO
 	if s.folder {
 		return listFolder(filepath.Join(s.location, folder))
 	}
+	for failures := 1; ; failures++ {
+		objects, err := s.listBucket(ctx, folder)
+		if !errors.Is(err, io.ErrUnexpectedEOF) || !mayAskAgain(ctx, failures) { // S3's client retries the other failures.
+			return objects, err
+		}
+	}
+}
+
+func (s *storage) listBucket(ctx context.Context, folder string) (objects []blob.ListObject, _ error) {
 	for listing := s.List(&blob.ListOptions{Prefix: folder, Delimiter: "/"}); ; {
 		object, err := listing.Next(ctx)
 		if err == io.EOF {
 			return objects, nil
 		} else if err != nil {
-			return nil, err
+			return nil, unreadError{err}
 		}
 		if object.Key = strings.Trim(strings.TrimPrefix(object.Key, folder), "/"); object.Key != "" {
 			objects = append(objects, *object)
@@ -198,9 +209,24 @@ func (s *storage) claimIsOld(ctx context.Context) bool {
 
 var errExists = &refusal{Why: "it exists, and no file of a backup is ever overwritten", Final: true}
 
+// expectBackup fails while the folder's disk is not mounted. A file would then go to a new folder beneath the mount point.
+func (s *storage) expectBackup() error {
+	has := func(name string) bool {
+		_, err := os.Stat(filepath.Join(s.location, name))
+		return err == nil
+	}
+	if !s.folder || !s.begun || has(unfinishedName) || has(manifestName) { // The first is deleted only once the second is there.
+		return nil
+	}
+	return final(fmt.Errorf("%s no longer shows the backup's files; see whether its disk is mounted", s.location))
+}
+
 // put makes a new object appear whole or not at all, and returns once it would outlast a power cut.
 // Errors of the storage itself are final, since another node would not help.
 func (s *storage) put(ctx context.Context, name string, fill func(io.Writer) error) error {
+	if err := s.expectBackup(); err != nil {
+		return err
+	}
 	ctx, discard := context.WithCancel(ctx)
 	defer discard()
 	var file *os.File // fileblob neither syncs its files nor keeps them private.
@@ -243,7 +269,7 @@ func (s *storage) put(ctx context.Context, name string, fill func(io.Writer) err
 	} else if err := errors.Join(err, s.syncFolders(name)); err != nil {
 		return final(err)
 	}
-	return nil
+	return s.expectBackup()
 }
 
 // holds reports whether an object is known to have just the bytes that were sent.
@@ -292,7 +318,12 @@ func (s *storage) putJSON(ctx context.Context, name string, object any) error {
 }
 
 func (s *storage) getJSON(ctx context.Context, name string, object any) error {
-	encoded, err := s.ReadAll(ctx, name)
+	file, err := s.open(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	encoded, err := io.ReadAll(file)
 	if err != nil {
 		return err
 	}
@@ -356,15 +387,15 @@ func (s *storage) putStream(ctx context.Context, name string, recipients []age.R
 
 // getStream gives use the stream, and then proves that it was the one described. With no identities it must not be encrypted.
 func (s *storage) getStream(ctx context.Context, name string, want Content, identities []age.Identity, use func(io.Reader) error) error {
-	object, err := s.NewReader(ctx, name, nil)
+	object, err := s.open(ctx, name)
 	if err != nil {
 		return final(err)
 	}
 	defer object.Close()
 	notTheFile := final(fmt.Errorf("%s is not the file that the backup describes", name))
-	if object.Size() < max(want.Stored, 1) {
+	if object.size < max(want.Stored, 1) {
 		return final(fmt.Errorf("%s is damaged: it is cut short", name))
-	} else if want.Stored > 0 && object.Size() > want.Stored {
+	} else if want.Stored > 0 && object.size > want.Stored {
 		return notTheFile
 	}
 
@@ -372,7 +403,9 @@ func (s *storage) getStream(ctx context.Context, name string, want Content, iden
 	source := &watched{Reader: io.TeeReader(object, &stored)}
 	stream := io.Reader(bufio.NewReaderSize(source, snapshot.ChunkBytes))
 	if len(identities) > 0 {
-		if stream, err = age.Decrypt(stream, identities...); err != nil {
+		if stream, err = age.Decrypt(stream, identities...); source.err != nil {
+			return fmt.Errorf("reading %s: %w", name, source.err)
+		} else if err != nil {
 			return final(fmt.Errorf("%s cannot be decrypted: %w", name, err))
 		}
 	}

@@ -2,8 +2,11 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
+	"log/slog"
 	"path"
 	"slices"
 	"strings"
@@ -59,8 +62,11 @@ func (f *follower) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if !slices.Contains(names, unfinishedName) {
-		return f.storage.put(ctx, unfinishedName, func(io.Writer) error { return nil })
+		err = f.storage.put(ctx, unfinishedName, func(io.Writer) error { return nil })
+		f.storage.begun = true
+		return err
 	}
+	f.storage.begun = true
 	f.storage.abortUploads(ctx)
 	f.earlier = map[view.ChainID]snapshotNote{}
 	var mu sync.Mutex
@@ -76,7 +82,27 @@ func (f *follower) begin(ctx context.Context) error {
 			f.earlier[note.Chain] = note
 		}
 	})
+	snapshots := slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, "chain-") || strings.HasSuffix(name, noteSuffix)
+	})
+	if len(snapshots) > len(f.earlier) {
+		return f.storage.expectToDelete(ctx)
+	}
 	return ctx.Err()
+}
+
+// expectToDelete is for a backup that will not use all the files of an earlier attempt. They may be unencrypted, or have
+// an erased player, so it must not end well if it cannot remove them. It tries a file of its own, since until
+// there is a manifest the earlier attempt may only be slow.
+func (s *storage) expectToDelete(ctx context.Context) error {
+	name := claimName + "." + rand.Text()
+	if err := s.put(ctx, name, func(io.Writer) error { return nil }); err != nil {
+		return err
+	}
+	if err := s.Delete(ctx, name); err != nil {
+		return fmt.Errorf("an earlier attempt has left files that may be unencrypted or hold erased data, and nothing can be deleted there (%w); allow that, or choose a new folder", err)
+	}
+	return nil
 }
 
 func eachName(names []string, use func(string)) {
@@ -89,6 +115,11 @@ func eachName(names []string, use func(string)) {
 }
 
 func (f *follower) writeNote(ctx context.Context, id view.ChainID, saved *followed) error {
+	if _, replaces := f.earlier[id]; replaces {
+		if err := f.storage.expectToDelete(ctx); err != nil {
+			return err
+		}
+	}
 	t := saved.tenure
 	return f.storage.putJSON(ctx, snapshotName(id, saved.File)+noteSuffix,
 		snapshotNote{f.settings.Cluster, keyNames(f.Recipients), id, saved.File, t.slots, t.any, t.moved, t.heir})
@@ -106,7 +137,7 @@ func (f *follower) carryOn(ctx context.Context, id view.ChainID) *followed {
 	return kept
 }
 
-// tidy follows the manifest. It deletes the notes, and whatever else earlier attempts have left. A file that stays does no harm.
+// tidy follows the manifest. It deletes the notes, and whatever else earlier attempts have left.
 func (f *follower) tidy(ctx context.Context, m *Manifest) {
 	needed := map[string]bool{}
 	names, err := f.storage.names(ctx, "")
@@ -122,12 +153,16 @@ func (f *follower) tidy(ctx context.Context, m *Manifest) {
 			names, err = append(names, changes...), errors.Join(err, unlisted)
 		}
 	}
-	if f.storage.Delete(ctx, unfinishedName) != nil || err != nil {
-		return
+	if err != nil && f.earlier != nil {
+		slog.Warn("cannot list the files of an earlier attempt, so some may not be deleted", "error", err)
 	}
+	f.storage.Delete(ctx, unfinishedName) // It has no data, and nor has a note.
 	eachName(names, func(name string) {
-		if !needed[name] {
-			f.storage.Delete(ctx, name)
+		if needed[name] {
+			return
+		}
+		if err := f.storage.Delete(ctx, name); err != nil && !strings.HasSuffix(name, noteSuffix) {
+			slog.Warn("cannot delete a file of an earlier attempt, which may be unencrypted or hold erased data", "file", name, "error", err)
 		}
 	})
 }

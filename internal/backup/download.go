@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"context"
+	"io"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"gocloud.dev/blob"
+	"gocloud.dev/gcerrors"
+
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// S3's client retries a request only until the answer begins. One that breaks later is asked for again here.
+
+// brokenAnswers is how many in a row may bring nothing new.
+const brokenAnswers = 8
+
+// mayAskAgain waits before it says yes.
+func mayAskAgain(ctx context.Context, failures int) bool {
+	return failures < brokenAnswers && wait.Sleep(ctx, firstPause<<failures)
+}
+
+// unreadError is a failure of S3, or of the way there, which says nothing of the files.
+type unreadError struct{ error }
+
+func (u unreadError) Unwrap() error { return u.error }
+
+// download reads one object, over as many connections as that takes. No object is ever overwritten, and each has a checksum.
+type download struct {
+	ctx     context.Context
+	storage *storage
+	name    string
+	size    int64
+
+	body     *blob.Reader
+	broken   error // why body is of no more use
+	offset   int64
+	failures int // since offset last grew
+}
+
+func (s *storage) open(ctx context.Context, name string) (*download, error) {
+	body, err := s.NewReader(ctx, name, nil)
+	if err != nil && !s.folder && gcerrors.Code(err) != gcerrors.NotFound {
+		return nil, unreadError{err}
+	} else if err != nil {
+		return nil, err
+	}
+	return &download{ctx: ctx, storage: s, name: name, size: body.Size(), body: body}, nil
+}
+
+func (d *download) Read(b []byte) (int, error) {
+	for {
+		for d.broken != nil {
+			d.failures++
+			if !mayAskAgain(d.ctx, d.failures) {
+				return 0, unreadError{d.broken}
+			}
+			d.broken = d.resume()
+		}
+		n, err := d.body.Read(b)
+		if n > 0 {
+			d.offset, d.failures = d.offset+int64(n), 0
+		}
+		if err == nil || err == io.EOF || d.storage.folder {
+			return n, err
+		}
+		d.broken = err
+		if n > 0 {
+			return n, nil
+		}
+	}
+}
+
+func (d *download) resume() error {
+	rest, err := d.storage.NewRangeReader(d.ctx, d.name, d.offset, -1, nil)
+	if err != nil {
+		d.failures = brokenAnswers // S3's client has tried for long enough.
+		return err
+	}
+	d.body.Close()
+	d.body = rest
+	var answer s3.GetObjectOutput
+	if rest.As(&answer) && answer.ContentRange == nil { // HTTP lets a server ignore the range.
+		_, err = io.CopyN(io.Discard, rest, d.offset)
+	}
+	return err
+}
+
+func (d *download) Close() error { return d.body.Close() }
