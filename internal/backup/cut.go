@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/timeofday"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -31,16 +32,18 @@ const (
 var errCutTooSlow = errors.New("some head was too slow for a cut across all chains; if that is the network, raise --hold")
 
 // findCut returns a position for each of the chains, indexed by ChainID. Those entries may not have committed yet.
-func (c *cluster) findCut(ctx context.Context, chains []view.ChainID) ([]view.Position, error) {
+// It also returns a time just after their instant.
+func (c *cluster) findCut(ctx context.Context, chains []view.ChainID) ([]view.Position, time.Time, error) {
 	headed := map[string][]view.ChainID{}
 	for _, id := range chains {
 		members := c.chain(id).Members
 		if len(members) == 0 {
-			return nil, fmt.Errorf("chain %d has no members", id)
+			return nil, time.Time{}, fmt.Errorf("chain %d has no members", id)
 		}
 		headed[members[0]] = append(headed[members[0]], id)
 	}
 	cut := make([]view.Position, slices.Max(chains)+1)
+	times := make([]timeRange, len(cut))
 	allReady, allHold := newBarrier(len(headed)), newBarrier(len(headed))
 	group, ctx := errgroup.WithContext(ctx)
 	for node, ids := range headed {
@@ -65,13 +68,14 @@ func (c *cluster) findCut(ctx context.Context, chains []view.ChainID) ([]view.Po
 					return errCutTooSlow
 				}
 				for i, id := range ids {
-					cut[id] = held.Positions[i]
+					cut[id], times[id] = held.Positions[i], released.Time
 				}
 				return nil
 			})
 		})
 	}
-	return cut, group.Wait()
+	err := group.Wait()
+	return cut, stampOf(time.Now(), times), err
 }
 
 // barrier lets nobody pass until all have come.
@@ -113,7 +117,7 @@ func logEnds(ids []view.ChainID, replicaOf func(view.ChainID) Replica, method fu
 }
 
 // hold answers actHold, and the actRelease that follows it.
-func hold(conn net.Conn, r request, replicaOf func(view.ChainID) Replica) error {
+func hold(conn net.Conn, r request, clock *timeofday.Clock, replicaOf func(view.ChainID) Replica) error {
 	var timers []*time.Timer
 	until := time.Now().Add(min(r.Hold, maxHold))
 	held, refused := logEnds(r.Chains, replicaOf, func(head Replica) (view.Position, error) {
@@ -133,5 +137,6 @@ func hold(conn net.Conn, r request, replicaOf func(view.ChainID) Replica) error 
 	if err != nil || refused != nil {
 		return err
 	}
+	released.Time = rangeOf(clock)
 	return respond(conn, released, lost)
 }

@@ -217,11 +217,10 @@ func (f *follower) storeChanges(ctx context.Context, id view.ChainID, files *fol
 func (f *follower) advanceToCut(ctx context.Context) (time.Time, view.Layout, error) {
 	f.admit()
 	chains, before := f.active(), f.status.Load()
-	cut, err := f.findCut(ctx, chains)
+	cut, at, err := f.findCut(ctx, chains)
 	if err != nil {
 		return time.Time{}, nil, err
 	}
-	at := time.Now().UTC().Truncate(time.Millisecond).Add(time.Millisecond)
 	if err = f.advance(ctx, chains, cut); errors.Is(err, errCutUndone) || errors.Is(err, errGone) {
 		err = errors.New(err.Error()) // That is the end of this cut only.
 	}

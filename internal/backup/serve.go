@@ -71,7 +71,7 @@ func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store,
 		case r.Action == actHeads:
 			answer, err = logEnds(r.Chains, replicaOf, Replica.LogEnd)
 		case r.Action == actHold:
-			return hold(conn, r, replicaOf)
+			return hold(conn, r, clock, replicaOf)
 		case replica == nil:
 			err = chain.ErrElsewhere
 		case r.Action == actSnapshot:

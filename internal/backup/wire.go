@@ -138,6 +138,8 @@ type reply struct {
 	Forgotten   bool            `json:"forgotten,omitempty"`
 	Next        []byte          `json:"next,omitempty"`
 	Managers    []string        `json:"managers,omitempty"`
+	// Time is the node's at the end of a hold, if it has one that it trusts. Earlier releases do not say.
+	Time timeRange `json:"time,omitzero"`
 	// Awaits are the lost chains for which a restored one stays sealed.
 	Awaits awaited `json:"awaited,omitempty"`
 	// Unfinished says why a staged tag has left its chain sealed.

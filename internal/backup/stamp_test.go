@@ -1,0 +1,24 @@
+package backup
+
+import (
+	"testing"
+	"time"
+)
+
+func TestACutHasTheClustersTimeIfTheCommandsIsWrong(t *testing.T) {
+	now := time.Now().Truncate(time.Millisecond)
+	right, ahead := timeRange{now, now}, timeRange{now.Add(time.Minute), now.Add(time.Minute)}
+	for name, c := range map[string]struct {
+		own, want time.Duration
+		heads     []timeRange
+	}{
+		"the command is ahead":  {time.Hour, 0, []timeRange{ahead, right, {}, right}},
+		"the command is behind": {-time.Hour, 0, []timeRange{right}},
+		"some heads are ahead":  {5 * time.Millisecond, 5 * time.Millisecond, []timeRange{ahead, ahead, right}},
+		"no head says":          {time.Hour, time.Hour, []timeRange{{}}},
+	} {
+		if off := stampOf(now.Add(c.own), c.heads).Sub(now); off != c.want+time.Millisecond {
+			t.Errorf("%s, and the cut is off by %v", name, off)
+		}
+	}
+}
