@@ -7,19 +7,13 @@ Entries use the words of their time: `TRYAGAIN` is today's `UNAVAILABLE`.
 ## Bugs
 
 [bugs](bugs) has a file for each bug: how it showed, its cause, its fix and its test. Its first lines say whether it is fixed, open or a limit.
-Each is named after the script that first showed it. [test/known](../test/known) keeps the scripts of the main limits.
+Each is named after the script that first showed it. [test/known](../test/known) keeps the scripts of the open bugs and the main limits.
 
 - [first-bugs](first-bugs.md): the earliest bugs, in one table, each with the check that found it
 - [fixes-in-f1a3a4a](fixes-in-f1a3a4a.md): what that release fixed, as its users saw it
+- [after-07516e4a](after-07516e4a.md): the testing of that release and of its fixes, what the fixes cost, and the untried leads
 
-These are open:
-
-- [A sale can end in part after a lost chain's restore](bugs/backup_sale_ends_in_part.md)
-- [An import that follows can undo two rare kinds of write](bugs/import_follow_undoes_a_write.md)
-- [Growing a busy cluster slows it, and can fail requests](bugs/growth_at_half_the_highest_rate_fails_requests.md)
-- [A long pipeline of FCALLs is refused slowly](bugs/fcall-waits-add-up.md)
-- [An upgrade in three regions can leave writes in doubt](bugs/regions_upgrade_leaves_writes_in_doubt.md)
-- [Three small faults of refusals and repeats](bugs/trades_small_ones.md)
+The README's [known issues](../README.md#known-issues) list the open ones.
 
 ## The protocol
 
@@ -42,6 +36,9 @@ These are open:
 - [transfers](transfers.md): trades across slots with an outbox, a refund that cannot fail, and delivering once without a clock
 - [expiry](expiry.md): deadlines as logged deletes, a chain's time from its members' clocks, and a million keys at once
 - [time-of-day](time-of-day.md): one clock for each node, which gives an interval, and who may end a doubt
+- [clock-votes](clock-votes.md): one vote on the time for each machine, counted among all that ought to answer
+- [repeats](repeats.md): which errors are an ID's outcome, and which speak of one attempt
+- [a-chains-end](a-chains-end.md): gaps that follow their slots, and when a retired chain may go
 - [request-ids](request-ids.md): why an ID belongs to every tag that its request names, at no cost to a purchase
 - [trades](trades.md): unique items, fees, further payees, and refusals that explain
 - [old-formats](old-formats.md): why a release works at two formats and opens five
@@ -67,6 +64,7 @@ These are open:
 - [manager-memory](manager-memory.md): a manager that comes back with an old disk, and all of them with none
 - [election-timers](election-timers.md): why a slow disk deposed one leader after another
 - [two-histories](two-histories.md): consent for a rebuild, and a lost disk that returns with writes
+- [rebuilding-the-layout](rebuilding-the-layout.md): a rebuild that takes the slots' owners from the chains' own tenures
 - [control-plane](control-plane.md): how nodes and managers talk, and what 2,000 nodes cost the leader
 - [thousand-nodes](thousand-nodes.md): packed maps, partial reports, routes in pages, and the runs of 1,000 nodes
 
