@@ -87,15 +87,7 @@ func (c *Client) Cursors(ctx context.Context, from Cursor) ([]Cursor, error) {
 
 // countChains may give too few while no manager answers. The pages then tell of the rest.
 func (c *Client) countChains(ctx context.Context) (int, error) {
-	count := []string{"PICKET", "CHAINS"}
-	reply, err := c.doUpTo(ctx, 1, read, "", count)
-	if errors.Is(err, ErrUnavailable) {
-		page, paging := c.page(ctx, math.MaxInt, read, "", 0, End)
-		if !errors.Is(paging, ErrBadCursor) {
-			return page.Chains, paging
-		}
-		reply, err = c.do(ctx, read, "", count...) // A node of format 8 knows no such cursor, and always counts.
-	}
+	reply, err := c.do(ctx, read, "", "PICKET", "CHAINS")
 	chains, _ := reply.AsInt64()
 	return int(chains), err
 }

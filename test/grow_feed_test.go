@@ -67,12 +67,16 @@ func TestOldestReadsARetiredChainFromTheMemberThatKeepsIt(t *testing.T) {
 //ci:long
 func TestWithNoManagerTheChainsAreNotCountedButCanBeFollowed(t *testing.T) {
 	t.Parallel()
+	released := clustertest.ReleaseBinary(t, releaseOfFormat9)
 	c, ctx := clustertest.Start(t, threeNodes(2)), clustertest.Context(t)
 	conn, store := plain(t, c), dial(t, c)
 	awaitAnswer(t, conn, "OK", "SET a 1")
 	c.Managers()[0].Kill()
 	if err := conn.Do(ctx, "PICKET", "CHAINS").Err(); !strings.HasPrefix(fmt.Sprint(err), "UNAVAILABLE") {
 		t.Errorf("a node that may have missed a split answers with %v", err)
+	}
+	if lines := run(t, released, "feed", "--once", "--addr", c.NodeAddrs()[0]); !strings.Contains(lines, "SET") {
+		t.Errorf("the released reader prints %q", lines)
 	}
 	cursors, err := store.Cursors(ctx, client.Oldest)
 	must(t, err)

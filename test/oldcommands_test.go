@@ -117,3 +117,15 @@ func TestAnArchiveThatMissedASplitIsRefusedUntilThisReleaseCarriesItOn(t *testin
 	picket(t, fresh, "restore", dir)
 	wallets.expectIn(t, fresh)
 }
+
+//ci:long
+func TestAPlayerComesFromAnotherClustersDamagedBackup(t *testing.T) {
+	t.Parallel()
+	c, dir := clustertest.Start(t, threeNodes(2)), t.TempDir()
+	someWallets(t, c)
+	picket(t, c, "backup", dir)
+	must(t, os.Truncate(filepath.Join(dir, fmt.Sprintf("chain-%05d.snapshot", 1-c.ChainOf(player(1)))), 10))
+	fresh := clustertest.Start(t, threeNodes(2))
+	expectRefusal(t, "restored", "restore", dir, "--tag", player(1), "--partial", "--managers", managers(fresh)) // Its list is incomplete.
+	awaitAnswer(t, plain(t, fresh), "500", "GET "+player(1)+"wallet")
+}

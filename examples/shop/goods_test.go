@@ -123,6 +123,10 @@ func TestAForgottenPlayerLeavesBoardsAndMarkets(t *testing.T) {
 		t.Errorf("the export has %s (%v)", all, err)
 	}
 	must(t, shop.Forget(ctx, "cleric"))
+	must(t, shop.Score(ctx, "9", "m1", "cleric", 25))
+	if records, err = shop.Export(ctx, "cleric"); len(records) > 0 || err != nil {
+		t.Errorf("a repeat has brought back %v (%v)", records, err)
+	}
 	top, ranking := shop.TopTen(ctx, "9")
 	offers, err := shop.Offers(ctx, "lute")
 	if left := fmt.Sprint(top, offers); ranking != nil || err != nil || len(top) != 1 || len(offers) != 1 || strings.Contains(left, "cleric") {

@@ -10,7 +10,7 @@ func board(season string) string { return braced("season", season) + ":top" }
 
 // Score adds a match's points to a player's total, once. All players share the board's hash tag, so the ID names the player too.
 func (s Shop) Score(ctx context.Context, season, match, player string, points int64) error {
-	if err := s.noteElsewhere(ctx, seasons(player), season); err != nil {
+	if err := s.noteElsewhere(ctx, match, seasons(player), season); err != nil {
 		return err
 	}
 	_, err := s.Store.Commit(ctx, client.NewTxnWithID(tag(player)+match).ZIncrBy(board(season), player, float64(points)))

@@ -46,7 +46,7 @@ func (s Shop) Sell(ctx context.Context, order string, o Offer) error {
 	} else if len(o.State) > maxState {
 		return fmt.Errorf("the market takes a state of at most %d bytes", maxState)
 	}
-	if err := s.noteElsewhere(ctx, offered(o.Seller), fmt.Sprintf("%q %q", o.Kind, o.ID)); err != nil {
+	if err := s.noteElsewhere(ctx, order, offered(o.Seller), fmt.Sprintf("%q %q", o.Kind, o.ID)); err != nil {
 		return err
 	}
 	return explain(s.Store.Transfer(ctx, client.NewTransferWithID(tag(o.Seller), "order:"+order).

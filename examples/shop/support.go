@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,8 +22,13 @@ func seasons(player string) string { return tag(player) + ":seasons" }
 func offered(player string) string { return tag(player) + ":offered" }
 
 // noteElsewhere comes before the write under the other tag, so that a crash between them leaves nothing unlisted.
-func (s Shop) noteElsewhere(ctx context.Context, list, place string) error {
-	_, err := s.Store.Commit(ctx, client.NewTxn().SAdd(list, place))
+// Its ID comes from the order, so a repeat does not bring a forgotten player's list back.
+func (s Shop) noteElsewhere(ctx context.Context, order, list, place string) error {
+	id := fmt.Sprintf("note:%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q", order, list, place)))
+	_, err := s.Store.Commit(ctx, client.NewTxnWithID(id).SAdd(list, place))
+	if errors.Is(err, client.ErrIDErased) {
+		return nil
+	}
 	return err
 }
 

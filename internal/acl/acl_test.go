@@ -61,3 +61,10 @@ func TestNamingOneWriteGrantsNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAShopThatMayRunScriptsKeepsItsSteps(t *testing.T) {
+	u, err := Limited("shop", "+txn +transfer +@read +@scripting")
+	if err != nil || u.Permit("txn", "spend") != nil || u.Permit("", "set") == nil {
+		t.Errorf("it gets %v for a step, and %v for a plain write (%v)", u.Permit("txn", "spend"), u.Permit("", "set"), err)
+	}
+}

@@ -34,13 +34,17 @@ func newCommands() *commands {
 func (c *commands) finish() {
 	c.onlyCarriers = len(commandsThat(func(name string) bool {
 		granted := c.allowed[name] || slices.ContainsFunc(carriers, func(carrier string) bool { return c.named[step{carrier, name}] })
-		return granted && slices.Contains(catalog[name], "write") && !slices.Contains(carriers, name)
+		return granted && writesKeys(name) && !slices.Contains(carriers, name)
 	})) == 0
 }
 
+// writesKeys is false of the commands that change the libraries of functions.
+func writesKeys(command string) bool {
+	return slices.Contains(catalog[command], "write") && !slices.Contains(catalog[command], "scripting")
+}
+
 func isOrdinaryWrite(command string) bool {
-	in := func(category string) bool { return slices.Contains(catalog[command], category) }
-	return in("write") && !in("dangerous") && !in("scripting")
+	return writesKeys(command) && !slices.Contains(catalog[command], "dangerous")
 }
 
 func (c *commands) allow(carrier, command string, required bool) bool {

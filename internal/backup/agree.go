@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -59,4 +61,18 @@ func (a *agreement) atCut() error {
 // That may not show in the files of any one chain.
 func (m *Manifest) misreads(cluster view.Settings) bool {
 	return m.Layout == nil && m.Settings.Cluster == cluster.Cluster && len(m.Chains) != cluster.ChainsAtInit()
+}
+
+// showsUnlistedMove is misreads for a backup of another cluster, and has to read every chain. It passes over damaged files.
+func (s *source) showsUnlistedMove(ctx context.Context, options Options) bool {
+	if s.Layout != nil || s.Settings.RequiredFormat < format.Nine {
+		return false
+	}
+	err := eachChain(ctx, chainsBelow(len(s.Chains)), options.Parallel, func(ctx context.Context, id view.ChainID) error {
+		if err := s.scan(ctx, id, func(kv.Batch, int64) error { return ctx.Err() }); errors.Is(err, errUnlistedMove) {
+			return err
+		}
+		return nil
+	})
+	return errors.Is(err, errUnlistedMove)
 }

@@ -33,10 +33,8 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	}
 	defer s.close()
 	defer c.close()
-	if s.Settings.Cluster != c.settings.Cluster { // Only all of its files can then show which chain had the tag.
-		if err := s.check(ctx, options, nil); err != nil {
-			return nil, unchanged(err)
-		}
+	if s.Settings.Cluster != c.settings.Cluster && s.showsUnlistedMove(ctx, options) {
+		return nil, unchanged(errUnlistedMove)
 	}
 	slot := command.SlotOfTag(tag)
 	excerpt, err := s.excerpt(ctx, options, s.layout().ChainOf(slot), tag)

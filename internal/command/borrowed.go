@@ -17,6 +17,9 @@ func (x *execution) turnAway(t *txn, u use) error {
 	if u.receipt.applied() || !u.receipt.listsAny(t.owners[t.fixed:]) || u.receipt.listsAny(t.owners[:t.fixed]) {
 		return nil
 	}
+	if t.lacksSource { // No request that could run has its digest.
+		return OfAttempt(ErrNoScript)
+	}
 	field := t.turnedAwayField()
 	if x.useAt(t.receiptKey, field).receipt != nil {
 		return nil

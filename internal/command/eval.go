@@ -156,6 +156,8 @@ func (x *execution) runScript(c call, carrier string) result {
 	in := script.Invocation{Source: sent[0], Keys: sent[2:][:len(c.keys)], Args: sent[2+len(c.keys):], Seed: x.random.Uint64()}
 	if c.names == byBoundFunction {
 		in.Function, in.Source = nonNil(sent[0]), c.args[len(sent)]
+	} else if x.fail(x.sources.add(in.Source)); x.err != nil {
+		return null
 	}
 	x.inScript = true
 	encoded, err := in.Run(h, &x.scriptSteps, h.result[:0])

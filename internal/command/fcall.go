@@ -50,10 +50,30 @@ func Bind(words [][]byte, functions Functions) [][]byte {
 	for _, word := range bound {
 		size += len(word)
 	}
-	if size > MaxRequest && (stepWords(words) != nil || Is(words[0], ExecName)) { // A TXN may have been applied while its libraries were smaller.
+	if size > MaxRequest && onlyRepeatsWithoutCode(words) { // A TXN may have been applied while its libraries were smaller.
 		return appendBound(bound[:0], words, oversized{})
 	}
 	return bound
+}
+
+// onlyRepeatsWithoutCode reports whether a request is made of TXNs that each call a function. With no library it can change
+// nothing, even at a head of an earlier release, which would run an EXEC's other commands.
+func onlyRepeatsWithoutCode(words [][]byte) bool {
+	if !Is(words[0], ExecName) {
+		return stepWords(words) != nil && len(appendBound(nil, words, oversized{})) > len(words)
+	}
+	for rest := queuedWords(words); len(rest) > 0; {
+		var command [][]byte
+		if command, rest, _ = cutStep(rest); !onlyRepeatsWithoutCode(command) {
+			return false
+		}
+	}
+	return true
+}
+
+func queuedWords(exec [][]byte) [][]byte {
+	watched, _ := parseInt(exec[1])
+	return exec[2+2*watched:]
 }
 
 // oversized stands in for libraries that do not fit in their request.
@@ -77,8 +97,7 @@ func appendBound(bound, words [][]byte, functions Functions) [][]byte {
 	}
 	inner := stepWords(words)
 	if Is(words[0], ExecName) {
-		watched, _ := parseInt(words[1])
-		inner = words[2+2*watched:]
+		inner = queuedWords(words)
 	}
 	bound = append(bound, words[:len(words)-len(inner)]...)
 	for len(inner) > 0 {

@@ -45,6 +45,13 @@ func TestStepsThatTheirRoutingKeyHasTurnedAwayNeverRun(t *testing.T) {
 	}
 }
 
+func TestStepsWithNoSourceAreNotTurnedAwayForGood(t *testing.T) {
+	forBothKindsOfID(t, func(d *db, want func(...string)) {
+		want("TXN {a} ID 3 INCRBY {a}w x", said(inStep(1, errNotInteger)), "TAGERASE {a}", "*[:0 :0]")
+		want("TXN {a} ID 4 EVALSHA "+strings.Repeat("a", 40)+" 1 {b}w", said(OfAttempt(ErrNoScript)))
+	})
+}
+
 func TestARefusalThatFormat8CannotStoreIsNotFinal(t *testing.T) {
 	forBothKindsOfID(t, func(d *db, want func(...string)) {
 		d.format = format.Nine - 1

@@ -185,6 +185,7 @@ func (x *execution) startOver() {
 type scripting struct {
 	inScript    bool // The replies of commands are for the script, and must not be spilled.
 	scriptSteps int
+	sources     sourceBudget
 	stepsHeard  int  // by Spend
 	scriptAdds  bool // one has run a command that a nearly full disk refuses
 	// usedUndeclared says that one of the present TXN has used a key that is not in its KEYS.

@@ -23,3 +23,15 @@ func TestTheStepsOfARunDoNotDependOnTheCache(t *testing.T) {
 		t.Errorf("the host heard of %d steps for compiling %d bytes", more, len(source))
 	}
 }
+
+func TestASquareCostsWhatAProductDoes(t *testing.T) {
+	steps := func(source string) (used int) {
+		if _, err := (Invocation{Source: []byte(source)}).Run(&stub{}, &used, nil); err != nil {
+			t.Fatal(err)
+		}
+		return used
+	}
+	if powers, products := steps("local x = 3 return (x^2)^0.5"), steps("local x = 3 return (x*2)*0.5"); powers != products {
+		t.Errorf("they take %d and %d steps", powers, products)
+	}
+}

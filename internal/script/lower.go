@@ -362,7 +362,7 @@ func (l *lowerer) expr(expr ast.Expr) ast.Expr {
 			return l.helper("("+e.Operator+")", e.Lhs, e.Rhs)
 		}
 	case *ast.ArithmeticOpExpr:
-		if e.Lhs, e.Rhs = l.single(e.Lhs), l.single(e.Rhs); e.Operator == "%" || e.Operator == "^" {
+		if e.Lhs, e.Rhs = l.single(e.Lhs), l.single(e.Rhs); e.Operator == "%" || e.Operator == "^" && !isSquareOrRoot(e.Rhs) {
 			return l.helper("("+e.Operator+")", e.Lhs, e.Rhs)
 		}
 	case *ast.LogicalOpExpr:
@@ -375,6 +375,12 @@ func (l *lowerer) expr(expr ast.Expr) ast.Expr {
 		e.Expr = l.single(e.Expr)
 	}
 	return expr
+}
+
+// isSquareOrRoot takes a lowered exponent. The interpreter's own power is exact for these two, and takes one step.
+func isSquareOrRoot(exponent ast.Expr) bool {
+	n, is := exponent.(*ast.NumberExpr)
+	return is && (n.Value == "2e+00" || n.Value == "5e-01")
 }
 
 func isCheapToCompare(e ast.Expr) bool {

@@ -43,6 +43,7 @@ func (m *machine) openOperators() {
 		"__sub":      arithmetic("__sub", func(a, b float64) float64 { return a - b }),
 		"__mul":      arithmetic("__mul", func(a, b float64) float64 { return a * b }),
 		"__div":      arithmetic("__div", func(a, b float64) float64 { return a / b }),
+		"__pow":      arithmetic("__pow", math.Pow), // see isSquareOrRoot
 	} {
 		events.RawSetString(name, m.function(name, run))
 	}

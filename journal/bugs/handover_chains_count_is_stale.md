@@ -7,7 +7,7 @@ Scripts: `handover_chains_count_is_stale`. **Fixed.**
   half of the later changes.
 - **Cause.** The node asked the managers for the newest map, and answered whether or not it got it.
 - **Fix.** It then answers `UNAVAILABLE`. A reader with `MOVES` learns of further chains from its pages, so any count will do for
-  it: the Go client takes one from an empty page.
+  it. The Go client is one, and [is still answered](elder_released_feed_reader_needs_managers.md).
 - **Test.** `TestWithNoManagerTheChainsAreNotCountedButCanBeFollowed` in `test`.
-- **Cost.** While no manager leads, a reader that begins with `PICKET CHAINS` waits to start. The Go client of `07516e4a` is one.
-  Running readers go on.
+- **Cost.** While no manager leads, any other reader that begins with `PICKET CHAINS` waits to start. Running readers go on.
+- **Left.** The Go client of f1a3a4a follows no moves, and is answered too. The upgrade to format 9 asks to rebuild it.

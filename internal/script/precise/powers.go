@@ -4,7 +4,10 @@
 // nearly always gives the float that is nearest to the true value. These functions work with twice the bits, and round once.
 package precise
 
-import "math"
+import (
+	"math"
+	"math/bits"
+)
 
 var (
 	ln2  = wide{math.Ln2, 2.319046813846299558e-17}
@@ -58,13 +61,25 @@ func Log10(x float64) float64 {
 
 // Pow is math.Pow.
 func Pow(x, y float64) float64 {
-	switch {
-	case y == 2: // A square is often halfway between two floats, and only an exact product can tell.
-		return x * x
+	switch rough := math.Abs(math.Pow(x, y)); {
+	case y == math.Trunc(y) && 1 <= y && y <= 64 && 0x1p-900 < rough && rough < 0x1p900:
+		return wholePower(x, int(y))
 	case !isOrdinary(x) || !isOrdinary(y) || math.Abs(y) >= 1<<64 || x < 0 && y != math.Trunc(y):
 		return math.Pow(x, y)
 	case x < 0 && y/2 != math.Trunc(y/2):
 		return -Pow(-x, y)
 	}
 	return exp(log(math.Abs(x)).times(of(y)))
+}
+
+// wholePower multiplies. Such a power is often halfway between two floats, and only an exact product can tell.
+func wholePower(x float64, exponent int) float64 {
+	power := of(x)
+	for bit := bits.Len(uint(exponent)) - 2; bit >= 0; bit-- {
+		power = power.times(power)
+		if exponent>>bit&1 == 1 {
+			power = power.times(of(x))
+		}
+	}
+	return power.high
 }

@@ -16,7 +16,7 @@ import (
 
 // picketChains counts the IDs that have been given out. A reader that took an old count would never hear of the newest chains.
 func (s *Session) picketChains([][]byte) (any, error) {
-	if !s.confirmMap() {
+	if !s.confirmMap() && !s.goClient { // That client learns of further chains from its pages.
 		return nil, errCountUnconfirmed
 	}
 	return s.node.Chains(), nil

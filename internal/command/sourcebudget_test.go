@@ -1,0 +1,37 @@
+package command
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestOneRequestCompilesOnlySoMuch(t *testing.T) {
+	d := newDB(t)
+	for different, wantFailure := range map[int]bool{3: false, 4: true} {
+		var steps [][]string
+		for i := range 12 {
+			steps = append(steps, []string{"EVAL", fmt.Sprint("return ", i%different, " --", strings.Repeat("x", 200<<10)), "1", someKeys[0]})
+		}
+		for _, cache := range []string{"cold", "warm"} {
+			if reply := d.do(txnOf(fmt.Sprint(cache, different), steps...)...); reply.failed() != wantFailure {
+				t.Errorf("with a %s cache, %d different scripts get %v", cache, different, reply)
+			}
+		}
+	}
+}
+
+// A head of an earlier release would run the other commands of an EXEC whose calls have lost their libraries.
+func TestAnOversizedExecIsSentOnOnlyIfItCanChangeNothing(t *testing.T) {
+	calls := slices.Repeat([]string{"4 FCALL write 1 {a}"}, 20)
+	order := fmt.Sprint(3+5*len(calls), " TXN {a} id ", strings.Join(calls, " "))
+	for queued, wantSent := range map[string]bool{
+		order: true, strings.Join(calls, " "): false, order + " 2 INCR {a}": false, order + " 6 TXN {a} other 2 INCR {a}": false,
+	} {
+		bound := Bind(toArgs(strings.Fields(ExecName+" 0 "+queued)...), oneLibrary(strings.Repeat("-", 240<<10)))
+		if sent := len(slices.Concat(bound...)) <= MaxRequest; sent != wantSent {
+			t.Errorf("an EXEC that ends in %q is sent on: %v", queued[len(queued)-30:], sent)
+		}
+	}
+}
