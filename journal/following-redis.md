@@ -159,12 +159,17 @@ That includes the first move of `movein_second_redis_deletes_the_first`.
 One run each, with 100,000 small strings and three nodes on four shared cores: 3.5 s from a source that never evicts, 4.2 s from one that may, and 4.1 s to
 compare them all in a second run.
 
+**A new tester then broke it** in eight ways (`bugs/carry_*`). Two came of evidence that was too weak: an offset saved after the copy, and a key that
+differed only because it had not been copied yet. Five were sound moves that the new checks stopped. I had tested what each check refuses, and too little of what it must let through.
+
 **Still open.**
 
 - [An idle writer that keeps its rights](bugs/movein_k14_safe_beside_idle_writer.md).
 - A copy that has left no trace: one started from the master's files, or a replica that came and went unseen before a restart that kept no backlog.
 - A cluster's replica that has taken over where neither a master nor the import can reach it.
-- An heir may lack the writes since the last look, which is about a second, or five amid a pass. Picket then loses them with Redis.
+- Without scripts, a client's move of a field's deadline between the read and the TXN is lost.
+- A drained master that is shut down before the next look, or was the only one, needs `--same-source`. One that migrated some keys, and had its
+  other slots taken by force while it stayed up, passes for drained.
 - A reply's size is an estimate from 64 members. If it is far too low, Redis may still evict; the import then fails, and deletes nothing.
 - A plain import from another Picket does not notice writes during its run.
 - On Valkey 9.1, a `BITFIELD` that fails by overflow is reported to make a key of zeros without naming it. That was not attempted.

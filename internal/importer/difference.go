@@ -85,6 +85,7 @@ type difference struct {
 	held, wanted *contents
 	anew         bool // The held key is deleted first.
 	put, surplus []string
+	scriptless   bool // Picket runs no script for this user.
 }
 
 func differenceOf(key string, held, wanted *contents) *difference {
@@ -124,7 +125,7 @@ func (d *difference) txns() iter.Seq2[*client.Txn, uint64] {
 		isLater := !alone && len(parts) > 0
 		parts = append(parts, func(txn *client.Txn) {
 			if !d.anew {
-				d.held.requireMembers(txn, names)
+				d.requireHeld(txn, names)
 			} else if isLater {
 				(&contents{key: d.key, kind: d.wanted.kind}).requireMembers(txn, names)
 			}
@@ -138,7 +139,7 @@ func (d *difference) txns() iter.Seq2[*client.Txn, uint64] {
 	}
 	for names := range partsBy(d.surplus, d.size) {
 		gains = append(gains, -d.held.sumOf(slices.Values(names), false))
-		parts = append(parts, func(txn *client.Txn) { d.held.removeMembers(txn, names) })
+		parts = append(parts, func(txn *client.Txn) { d.removeMembers(txn, names) })
 	}
 	return func(yield func(*client.Txn, uint64) bool) {
 		txn, sum := d.opening(), d.wanted.sum()
@@ -215,7 +216,7 @@ func (d *difference) opening() *client.Txn {
 	if !d.anew {
 		return txn.Do("PERSIST", d.key)
 	} else if d.held != nil {
-		d.held.requireAll(txn)
+		d.requireAll(txn)
 	}
 	if d.held != nil && (d.wanted == nil || d.wanted.kind != nil) { // SET needs no DEL.
 		txn.Del(d.key)

@@ -32,7 +32,7 @@ const (
 	// quietPause is for a quiet source, where each round asks every chain of Picket.
 	quietPause = 200 * time.Millisecond
 	retryPause = 500 * time.Millisecond
-	// confirmEvery keeps the record of the source fresh amid a long pass, since an heir is measured against that.
+	// confirmEvery keeps the record of the source and its replicas fresh amid a long pass.
 	confirmEvery = 5 * time.Second
 	// lastLook is how long a follower that is told to stop may take to find out how things stand, beyond Quiet.
 	lastLook = 5 * time.Second
@@ -137,7 +137,7 @@ func (f *follower) followOnce(ctx context.Context) error {
 		return f.unreachable(err)
 	}
 	defer src.close()
-	if !f.takesForSame(src, f.origin.last.Lineage) {
+	if !f.takesForSame(src, f.origin.owed(ctx, src)) {
 		f.board.update(func(s *Status) { s.State, s.Compared, s.Total = Comparing, 0, src.keys })
 		if err := f.proveByKeys(ctx, src); err != nil {
 			return err
@@ -172,8 +172,8 @@ func (f *follower) followOnce(ctx context.Context) error {
 		return err
 	}
 	f.hasBegun = true
-	s := &stint{follower: f, changes: changes, pass: newPass(src, f.ledger), chores: chores{}, writes: writes, lastWrite: time.Now()}
-	s.mirror = &mirror{Options: &f.Options, room: newRoom(f.Parallel), ledger: f.ledger, source: src, pass: s.pass.id, noteStranger: f.noteStranger}
+	s := &stint{follower: f, changes: changes, pass: newPass(src, f.ledger), chores: chores{}, firstWrites: writes, writes: writes, lastWrite: time.Now()}
+	s.mirror = &mirror{Options: &f.Options, room: newRoom(f.Parallel), ledger: f.ledger, origin: f.origin, source: src, pass: s.pass.id, noteStranger: f.noteStranger}
 	f.board.update(func(s *Status) { s.State, s.Compared, s.Total = Comparing, 0, src.keys })
 	defer func() {
 		if s.mirror.touches != nil {
@@ -198,8 +198,8 @@ type stint struct {
 	feedMissed error
 	// drained is how far the feed's changes have become chores.
 	drained []client.Cursor
-	// writes is the source's last count of them.
-	writes int64
+	// These are the source's first and last counts of its writes.
+	firstWrites, writes int64
 	// lastWrite is no earlier than the last write that has been heard of.
 	lastWrite                                               time.Time
 	lastVerdict, lastIdentified, lastCounted, lastConfirmed time.Time
@@ -234,7 +234,6 @@ func (s *stint) round(ctx context.Context) (over bool, _ error) {
 	err = s.doChores(ctx, s.pass.isOver() && began.Sub(s.lastWrite) >= s.Quiet)
 	if s.mirror.sawWrite.Swap(false) {
 		s.lastWrite = heard
-		delete(s.origin.last.Replicas, earlierReplica)
 	}
 	if isFinal(err) || errors.As(err, new(sourceError)) {
 		return false, err
@@ -284,6 +283,9 @@ func (s *stint) countWrites(ctx context.Context, began time.Time) error {
 	if writes != s.writes && !s.OtherWriters {
 		s.writes, s.lastWrite = writes, s.lastCounted
 	}
+	if writes != s.firstWrites && s.mirror.sawChange.Load() {
+		delete(s.origin.last.Replicas, earlierReplica)
+	}
 	return nil
 }
 
@@ -295,6 +297,7 @@ func (s *stint) confirm(ctx context.Context) error {
 // judge follows a round that has left nothing undone. Picket then has every write from before the round began,
 // provided that the masters which were listened to are still the source's.
 func (s *stint) judge(ctx context.Context, began time.Time, last bool) error {
+	s.mirror.hasMetAll = true
 	s.lag, s.through = max(s.lag, time.Since(cmp.Or(s.through, began))), began
 	if s.verdict(began) == s.board.status().State && !last && time.Since(s.lastVerdict) < reportEvery {
 		return nil

@@ -1,7 +1,10 @@
 package importer
 
 import (
+	"context"
+	"errors"
 	"strconv"
+	"sync"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -13,9 +16,6 @@ import (
 // requireMembers takes names that the contents have, or that they lack.
 func (c *contents) requireMembers(txn *client.Txn, names []string) {
 	require := func(op, operand string, read ...string) { txn.Do("REQUIRE", op, append([]string{operand}, read...)...) }
-	if c.kind == collectionKinds["hash"] {
-		c.dropRetimedFields(txn, names)
-	}
 	for _, name := range names {
 		switch m, found := c.members[name]; {
 		case c.kind == collectionKinds["hash"] && found:
@@ -35,6 +35,14 @@ func (c *contents) requireMembers(txn *client.Txn, names []string) {
 	}
 }
 
+// requireHeld is requireMembers, with the deadlines of fields.
+func (d *difference) requireHeld(txn *client.Txn, names []string) {
+	if d.held.kind == collectionKinds["hash"] {
+		d.dropRetimedFields(txn, names)
+	}
+	d.held.requireMembers(txn, names)
+}
+
 // dropRetimed takes pairs of a field and a deadline.
 const dropRetimed = `for i = 1, #ARGV, 2 do
   if redis.call('HPEXPIRETIME', KEYS[1], 'FIELDS', '1', ARGV[i])[1] ~= tonumber(ARGV[i + 1]) then redis.call('HDEL', KEYS[1], ARGV[i]) end
@@ -42,41 +50,71 @@ end`
 
 // dropRetimedFields makes up for REQUIRE, which cannot read a field's deadline. Its steps delete each field whose deadline
 // has changed. The check of the field's value then refuses the TXN, and that undoes the deletion.
-func (c *contents) dropRetimedFields(txn *client.Txn, names []string) {
-	var lasting, timed []string
+func (d *difference) dropRetimedFields(txn *client.Txn, names []string) {
+	var lasting, timed, pairs []string
 	for _, name := range names {
-		if m, found := c.members[name]; found && m.deadline == noDeadline {
+		if m, found := d.held.members[name]; found && m.deadline == noDeadline {
 			lasting = append(lasting, name)
 		} else if found {
-			timed = append(timed, name, strconv.FormatInt(m.deadline, 10))
+			timed, pairs = append(timed, name), append(pairs, name, strconv.FormatInt(m.deadline, 10))
 		}
 	}
-	if len(lasting) > 0 { // These need no script, and so no right to run one.
-		txn.Do("HPEXPIREAT", c.key, append([]string{"1", "XX", "FIELDS", strconv.Itoa(len(lasting))}, lasting...)...)
+	dropIf := func(condition string, fields []string) {
+		if len(fields) > 0 {
+			txn.Do("HPEXPIREAT", d.key, append([]string{"1", condition, "FIELDS", strconv.Itoa(len(fields))}, fields...)...)
+		}
 	}
-	if len(timed) > 0 {
-		txn.Eval(dropRetimed, []string{c.key}, timed...)
+	dropIf("XX", lasting)
+	if d.scriptless { // This notices a deadline that has been removed, but not one that has been moved.
+		dropIf("NX", timed)
+	} else if len(timed) > 0 {
+		txn.Eval(dropRetimed, []string{d.key}, pairs...)
 	}
 }
 
+// scriptSupport asks Picket once, at the first key that needs a script.
+type scriptSupport struct {
+	mu             sync.Mutex
+	known, refused bool
+}
+
+func (s *scriptSupport) areRefused(ctx context.Context, o *Options, held *contents) (bool, error) {
+	if len(held.timedFields()) == 0 {
+		return false, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.known {
+		err := commit(ctx, o.Target, client.NewTxn().Eval(dropRetimed, []string{held.key}))
+		if s.refused = errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrInvalid); s.refused {
+			o.Notice("Picket runs no script for this import (" + err.Error() + "). If a client there moves a field's deadline " +
+				"just as the import changes that field, the move is lost.")
+		} else if err != nil {
+			return false, err
+		}
+		s.known = true
+	}
+	return s.refused, nil
+}
+
 // requireAll comes between the check of a key's count of members and its deletion.
-func (c *contents) requireAll(txn *client.Txn) {
-	names := c.names()
-	if !c.isStream() {
-		c.requireMembers(txn, names)
+func (d *difference) requireAll(txn *client.Txn) {
+	names := d.held.names()
+	if !d.held.isStream() {
+		d.requireHeld(txn, names)
 	} else if id, exists := idAfter(names); exists {
-		txn.Do("XADD", c.key, id.String(), "", "") // It fails if a client has added a line.
+		txn.Do("XADD", d.key, id.String(), "", "") // It fails if a client has added a line.
 	}
 }
 
 // removeMembers trims a stream by ID, since a length could take a client's lines too.
-func (c *contents) removeMembers(txn *client.Txn, names []string) {
-	c.requireMembers(txn, names)
-	if c.isStream() {
+func (d *difference) removeMembers(txn *client.Txn, names []string) {
+	d.requireHeld(txn, names)
+	if d.held.isStream() {
 		id, _ := idAfter(names)
 		names = []string{"MINID", id.String()}
 	}
-	txn.Do(c.kind.remove, c.key, names...)
+	txn.Do(d.held.kind.remove, d.key, names...)
 }
 
 func idAfter(lines []string) (_ streamID, exists bool) {

@@ -84,3 +84,19 @@ func TestKeysTooLargeForOneGuardStillChangeAndGo(t *testing.T) {
 	f.reach(Safe)
 	s.expectInPicket(s.dump(s.redis))
 }
+
+func TestWithoutScriptsAFieldThatWasMadeToLastIsKept(t *testing.T) {
+	s := newSides(t)
+	for _, raced := range []bool{true, false} {
+		s.run(s.picket, "HSETEX k EX 9000 FIELDS 1 a 1")
+		d := differenceOf("k", s.readKey(s.picket, "k"), nil)
+		if d.scriptless = true; raced {
+			s.run(s.picket, "HPERSIST k FIELDS 1 a")
+		}
+		for txn := range d.txns() {
+			if err := commit(t.Context(), s.Target, txn); raced != (err != nil) || raced != (s.readKey(s.picket, "k") != nil) {
+				t.Errorf("raced %t: got %v", raced, err)
+			}
+		}
+	}
+}

@@ -121,10 +121,6 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		return nil, o.unreachable(err)
 	}
 	defer source.close()
-	writes, err := source.countWrites(ctx)
-	if err != nil {
-		return nil, o.unreachable(err)
-	}
 	j, err := o.job(ctx)
 	if err != nil {
 		return nil, err
@@ -160,7 +156,7 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		return nil, err
 	}
 
-	if err := o.checkStill(ctx, source, writes); errors.Is(err, errSourceChanged) || errors.Is(err, errOpenSlot) || errors.Is(err, errEvicted) || errors.As(err, new(Refusal)) {
+	if err := o.checkStill(ctx, source); errors.Is(err, errSourceChanged) || errors.Is(err, errOpenSlot) || errors.Is(err, errEvicted) || errors.As(err, new(Refusal)) {
 		return nil, errors.Join(err, saved.startOver())
 	} else if err != nil {
 		return nil, fmt.Errorf("reaching the source: %w", err)
@@ -168,21 +164,26 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	return r.end(ctx, &Result{Resumed: resumed, OtherDatabases: source.otherDatabases})
 }
 
-// checkStill fails unless the source has stood still since it had run so many writes.
-func (o *Options) checkStill(ctx context.Context, src *source, writes int64) error {
-	if err := src.checkUnchanged(ctx, o.Source); err != nil {
+// checkStill fails unless the source has stood still since it was opened.
+func (o *Options) checkStill(ctx context.Context, src *source) error {
+	now, err := openCaughtUp(ctx, o.Source)
+	if err != nil {
 		return err
 	}
-	now, err := src.countWrites(ctx)
-	if err == nil && now != writes && !o.OtherWriters {
-		return refuse("the source was written to during the import, so keys may be missing or stale. Stop its writers and run this again " +
-			"with --replace, or use --follow. If they write only to what is not imported, such as another database, give --other-writers")
+	now.close()
+	if err = src.checkUnchanged(now); err == nil && now.writesBefore != src.writesBefore && !o.OtherWriters {
+		return refuse("the source was written to during the import, so keys may be missing or stale, and Picket may have keys " +
+			"that the source has deleted. No later run removes those, even with --replace. So delete the imported keys in Picket, and then " +
+			"import again with the writers stopped, or with --follow. " +
+			"If they write only to what is not imported, such as another database, give --other-writers")
 	}
 	return err
 }
 
 func (r *run) begin(ctx context.Context) error {
-	if err := r.forgetUnsent(ctx); err != nil {
+	if err := r.picket.findNodes(ctx); err != nil {
+		return fmt.Errorf("reaching Picket: %w", err)
+	} else if err := r.forgetUnsent(ctx); err != nil {
 		return fmt.Errorf("reaching Picket: %w", err)
 	}
 	r.report(r.checkpoint.Counts)

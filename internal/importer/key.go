@@ -75,12 +75,12 @@ func (r *run) writeKey(interrupted context.Context, key string, c *contents, err
 // comparePresent is for a key that the target has already. That may be a stale copy, or a part that another run has left.
 func (r *run) comparePresent(ctx context.Context, key string, c *contents) (outcome, error) {
 	held, err := r.picket.read(ctx, c.key)
-	if err != nil {
-		return outcome{}, fmt.Errorf("reading Picket's: %w", err)
-	}
-	c.alignDeadline(held)
 	o := outcome{Counts{Present: 1}, key, errPresent.Error()}
-	if held.differsLastingly(c) {
+	if isDenied(err) {
+		o.reason += ", AND WAS NOT COMPARED, since this user may not read it"
+	} else if err != nil {
+		return outcome{}, fmt.Errorf("reading Picket's: %w", err)
+	} else if c.alignDeadline(held); held.differsLastingly(c) {
 		o.Differing, o.reason = 1, o.reason+", WITH OTHER CONTENTS"
 	}
 	return o, r.checkpoint.forgetPartial(c.key)

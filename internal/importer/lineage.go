@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -53,6 +54,26 @@ func (now history) continues(then history) bool {
 	return now.Process == then.Process && (now.Stream == then.Stream || now.parent == "")
 }
 
+// frontier is the furthest that a server is known to have got. It is safe for concurrent use.
+type frontier struct {
+	mu sync.Mutex
+	at history
+}
+
+func (f *frontier) advance(to history) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if to.Stream != f.at.Stream || to.Offset >= f.at.Offset {
+		f.at = to
+	}
+}
+
+func (f *frontier) get() history {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.at
+}
+
 // lineage has the history of each of a source's masters.
 type lineage []history
 
@@ -80,7 +101,7 @@ func (o *Options) takesForSame(src *source, earlier lineage) bool {
 }
 
 func (o *Options) unproved(src *source, difference string) error {
-	return refuse("the source may not be the one that %s is of: it is another Redis, or has restarted, evicted keys or lost writes in a failover, "+
+	return refuse("the source may not be the one that %s is of: it is another Redis, or has restarted, evicted keys, lost a master or lost writes in a failover, "+
 		"and %s. If its data is the right one, run this again with --same-source %s. For another Redis, use another --dir",
 		o.Dir, difference, src.lineage.id())
 }

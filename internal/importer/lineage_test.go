@@ -3,6 +3,7 @@ package importer
 import (
 	"errors"
 	"fmt"
+	"os"
 	"regexp"
 	"testing"
 
@@ -120,4 +121,60 @@ func TestAnEmptyRedisDoesNotFinishAnImport(t *testing.T) {
 	}
 	s.SameSource = id
 	s.finish()
+}
+
+// copyAndDie is one more round of the last follower, with no look at the source's layout after it.
+func (s *sides) copyAndDie(key string) {
+	ctx, reader, all := s.Context(), &picketReader{options: s.Picket}, chores{}
+	defer reader.close()
+	j, err := s.job(ctx)
+	must(s, err)
+	m := mirror{Options: &s.Options, room: newRoom(1), touches: &touches{own: map[string]bool{}}}
+	m.ledger, err = openLedger(s.Dir+"/ledger", fmt.Sprintln(j.Cluster, 0, ""))
+	must(s, err)
+	defer m.ledger.table.Close()
+	m.origin, err = loadOrigin(s.Dir+"/source.json", s.Source)
+	must(s, err)
+	m.source, err = m.origin.open(ctx)
+	must(s, err)
+	defer m.source.close()
+	m.picket, err = reader.node(ctx)
+	must(s, err)
+	all.add(s.Rewrite, key, true)
+	must(s, m.do(ctx, all))
+}
+
+func TestAnHeirThatLacksTheLastCopiedWriteDeletesNothing(t *testing.T) {
+	s := newSides(t, "--repl-diskless-sync-delay", "0", "--repl-ping-replica-period", "9000", "--repl-timeout", "9999")
+	s.run(s.redis, "SET wallet 1")
+	cut := s.startLink()
+	heir := s.startReplica("6381", "6390")
+	f := s.follow()
+	f.reach(Safe)
+	f.stop()
+	cut.Store(true)
+	s.run(s.redis, "SET bought 1")
+	s.copyAndDie("bought")
+	s.redis.ShutdownNoSave(t.Context())
+	s.run(heir, "REPLICAOF NO ONE")
+	s.Source.InitAddress = []string{heir.Options().Addr}
+	want := s.dump(s.picket)
+	s.follow().expectUnproved(want)
+}
+
+func TestAFolderWithNoLineageKnowsItsProcess(t *testing.T) {
+	s := newSides(t)
+	s.run(s.redis, "MSET wallet 1 bag 1")
+	process := s.redis.InfoMap(t.Context()).Item("Server", "run_id")
+	old := fmt.Appendf(nil, `{"from":%[1]q,"marks":[%[1]q],"last":{"run_id":%[2]q}}`, s.redis.Options().Addr, process)
+	for range 2 {
+		s.run(s.redis, "INCR wallet")
+		f := s.follow()
+		f.reach(Safe)
+		f.stop()
+		must(t, os.WriteFile(s.Dir+"/source.json", old, 0o600))
+	}
+	want := s.dump(s.redis)
+	s.restartRedis()
+	s.follow().expectUnproved(want)
 }

@@ -22,15 +22,21 @@ type mirror struct {
 	*Options
 	room       *room
 	ledger     *ledger
+	origin     *origin
 	source     *source
 	picket     *shard
 	touches    *touches
 	pass       uint64
 	sortedSets sortedSetSupport
+	scripts    scriptSupport
 	// noteStranger is called for each key that both sides have, and the ledger does not.
 	noteStranger func()
 	// sawWrite is set when the source has changed by more than its deadlines account for.
 	sawWrite atomic.Bool
+	// sawChange is set if that key had been the same on both sides. Until then, it differs whatever has had it named.
+	sawChange atomic.Bool
+	// hasMetAll says that a key with no record is new.
+	hasMetAll bool
 }
 
 // chores are the keys to compare, by their names in Picket.
@@ -158,6 +164,9 @@ func (m *mirror) compare(ctx context.Context, c *chore, p *place, inSource, inPi
 	} else if err != nil {
 		return err
 	}
+	if err := m.origin.saveReached(m.source, m.source.shardOf(inSource.key)); err != nil {
+		return err
+	}
 	held, err := m.picket.read(ctx, inPicket, p.mayGrow)
 	if err == errVanished || len(c.name) > command.MaxKey {
 		held = nil
@@ -171,6 +180,9 @@ func (m *mirror) compare(ctx context.Context, c *chore, p *place, inSource, inPi
 	}
 	if c.changed && held.differsLastingly(wanted) {
 		m.sawWrite.Store(true)
+		if r := c.record; r.pass == m.pass && r.leftOut == "" || !r.exists && held == nil && m.hasMetAll {
+			m.sawChange.Store(true)
+		}
 	}
 
 	if held != nil && wanted != nil && !c.record.exists {
@@ -256,12 +268,15 @@ func (c *contents) differsLastingly(other *contents) bool {
 }
 
 // write puts each TXN in the ledger before it sends it. So no key is in Picket without its record, whenever the command dies.
-func (m *mirror) write(ctx context.Context, c *chore, d *difference) error {
+func (m *mirror) write(ctx context.Context, c *chore, d *difference) (err error) {
 	if remnant := d.remnant(); remnant != nil {
 		if err := m.write(ctx, c, differenceOf(d.key, d.held, remnant)); err != nil {
 			return err
 		}
 		d = differenceOf(d.key, remnant, d.wanted)
+	}
+	if d.scriptless, err = m.scripts.areRefused(ctx, m.Options, d.held); err != nil {
+		return err
 	}
 	intent := record{exists: true, from: c.from[0], claim: brought, after: d.held.imprint(), timed: string(d.timedFields())}
 	earlier, first, deadline := c.record, true, d.wanted.imprint().deadline

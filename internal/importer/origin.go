@@ -8,7 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
+	"sync"
 
 	"github.com/redis/rueidis"
 
@@ -23,6 +26,8 @@ type origin struct {
 	// unused are the replicas that no client uses, by the user's word.
 	unused []string
 	last   sighting
+	// advancing is for saveReached, which alone is called concurrently.
+	advancing sync.Mutex
 }
 
 // sighting is one look at a source.
@@ -32,6 +37,10 @@ type sighting struct {
 	// Nodes are a cluster's addresses, each with the name that it announces.
 	Nodes   map[string]string `json:"nodes,omitempty"`
 	Lineage lineage           `json:"lineage"`
+	// Marks is what earlier releases wrote in place of Lineage. It has the masters' replication IDs.
+	Marks []string `json:"marks,omitempty"`
+	// Holdings are as in source.
+	Holdings map[string]holding `json:"holdings,omitempty"`
 	// Replicas are all other servers that have had the data of a master outside a cluster, each with the replication ID that it had.
 	Replicas   map[string]string `json:"replicas,omitempty"`
 	Attendance attendance        `json:"last,omitzero"`
@@ -90,7 +99,7 @@ func (o *origin) open(ctx context.Context) (*source, error) {
 
 // accept records a source that has been proved to be the same, and accounts for its replicas.
 func (o *origin) accept(ctx context.Context, src *source) error {
-	now := sighting{From: o.options.InitAddress[0], Nodes: src.nodes, Lineage: src.lineage, Attendance: src.attendance}
+	now := sighting{From: o.options.InitAddress[0], Nodes: src.nodes, Lineage: slices.Clone(src.lineage), Holdings: src.holdings, Attendance: src.attendance}
 	if src.nodes == nil {
 		if err := o.callRoll(ctx, src, &now); err != nil {
 			return err
@@ -99,7 +108,50 @@ func (o *origin) accept(ctx context.Context, src *source) error {
 		return err
 	}
 	o.last = now
-	data, err := json.Marshal(now)
+	return o.save()
+}
+
+// saveReached comes between a read of the source and its use. An heir is measured against what is on disk, so that must
+// cover every write that Picket has.
+func (o *origin) saveReached(src *source, s *shard) error {
+	now, i := s.reached.get(), slices.Index(src.shards, s)
+	o.advancing.Lock()
+	defer o.advancing.Unlock()
+	then := o.last.Lineage[i]
+	if now.Evicted = then.Evicted; now.Process == "" || now.Stream == then.Stream && now.Offset <= then.Offset {
+		return nil
+	} else if !now.continues(then) {
+		return sourceError{errSourceChanged}
+	}
+	o.last.Lineage[i] = now
+	err := o.save()
+	if err != nil {
+		o.last.Lineage[i] = then
+	}
+	return err
+}
+
+// owed returns the masters of which the source must have heirs, or nothing if it cannot be proved in that way.
+func (o *origin) owed(ctx context.Context, src *source) lineage {
+	if o.last.marksFit(src) {
+		return src.lineage
+	}
+	return slices.DeleteFunc(slices.Clone(o.last.Lineage), func(then history) bool { return o.wasDrained(ctx, src, then) })
+}
+
+// marksFit reports whether an earlier release has seen these very processes, and they have evicted nothing.
+func (then sighting) marksFit(src *source) bool {
+	return then.Marks != nil && maps.Equal(then.Nodes, src.nodes) && !slices.ContainsFunc(src.lineage, func(now history) bool {
+		isSame := slices.Contains(then.Marks, now.Stream) // Each process that is a master has a stream of its own.
+		if src.nodes == nil {
+			isSame = now.Process == then.Attendance.RunID && (isSame || now.parent == "")
+		}
+		return !isSame || now.Evicted > 0
+	})
+}
+
+func (o *origin) save() error {
+	data, err := json.Marshal(o.last)
 	if err != nil || bytes.Equal(data, o.saved) {
 		return err
 	} else if err := durable.ReplaceFile(o.path, data); err != nil {

@@ -149,14 +149,16 @@ func (o *origin) askAll(ctx context.Context, addrs []string, names map[string]st
 	var asking sync.WaitGroup
 	for i, addr := range addrs {
 		if addr != unseenReplica && addr != earlierReplica {
-			asking.Go(func() { infos[i], _ = askInfo(ctx, reaching(o.options, addr, names[addr]), addr, replicaPatience) })
+			asking.Go(func() {
+				infos[i], _ = askInfo(ctx, reaching(o.options, addr, names[addr]), addr, replicaPatience, "default")
+			})
 		}
 	}
 	asking.Wait()
 	return infos
 }
 
-func askInfo(ctx context.Context, options rueidis.ClientOption, addr string, toDial time.Duration) (map[string]string, error) {
+func askInfo(ctx context.Context, options rueidis.ClientOption, addr string, toDial time.Duration, section string) (map[string]string, error) {
 	options.Dialer.Timeout = toDial
 	ctx, cancel := context.WithTimeout(ctx, 2*toDial)
 	defer cancel()
@@ -165,39 +167,54 @@ func askInfo(ctx context.Context, options rueidis.ClientOption, addr string, toD
 		return nil, err
 	}
 	defer s.conn.Close()
-	return s.info(ctx)
+	return parseInfo(s.do(ctx, "INFO", section))
 }
 
-// openCaughtUp is openSource, after a source that is a replica has caught up.
+// openCaughtUp is openSource, after a source that is a replica has caught up. It also counts the writes.
 func openCaughtUp(ctx context.Context, options rueidis.ClientOption) (*source, error) {
 	src, err := openSource(ctx, options)
-	if err != nil || src.master == "" {
-		return src, err
-	}
-	defer src.close()
-	if err := src.awaitMaster(ctx, options); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return openSource(ctx, options)
+	var atMaster int64
+	if src.master != "" {
+		atMaster, err = src.awaitMaster(ctx, options)
+		if src.close(); err == nil {
+			src, err = openSource(ctx, options)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	own, err := src.countWrites(ctx)
+	if err != nil {
+		src.close()
+		return nil, err
+	}
+	src.writesBefore = atMaster + own
+	return src, nil
 }
 
 // awaitMaster returns once a source that is a replica has all that its master had at the call. Its own word is
-// not enough, since it calls its link up for a minute after that was cut.
-func (src *source) awaitMaster(ctx context.Context, options rueidis.ClientOption) (err error) {
+// not enough, since it calls its link up for a minute after that was cut. It returns the master's count of writes.
+func (src *source) awaitMaster(ctx context.Context, options rueidis.ClientOption) (writes int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
 	defer cancel()
 	var master map[string]string
 	for addr := src.master; master["role"] != "master"; addr = net.JoinHostPort(master["master_host"], master["master_port"]) {
-		if master, err = askInfo(ctx, reaching(options, addr, ""), addr, catchUpPatience); err != nil {
-			return fmt.Errorf("it is a replica, and its master %s must say how far it has got; give the master as --from: %w", addr, err)
+		if master, err = askInfo(ctx, reaching(options, addr, ""), addr, catchUpPatience, "all"); err != nil {
+			return 0, fmt.Errorf("it is a replica, and its master %s must say how far it has got; give the master as --from: %w", addr, err)
 		}
+	}
+	if writes, err = src.shards[0].writesIn(ctx, master); err != nil {
+		return 0, err
 	}
 	for {
 		info, err := src.shards[0].info(context.WithoutCancel(ctx))
 		if err != nil || info["master_replid"] == master["master_replid"] && integer(info["master_repl_offset"]) >= integer(master["master_repl_offset"]) {
-			return err
+			return writes, err
 		} else if !wait.Sleep(ctx, roundPause) {
-			return errUnsynced
+			return 0, errUnsynced
 		}
 	}
 }

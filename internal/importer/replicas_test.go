@@ -1,12 +1,16 @@
 package importer
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/redis/go-redis/v9"
 )
 
 // startLink leads from port 6390 to the source. Once it is cut, its first connection drops all, and neither end is told.
@@ -140,4 +144,21 @@ func TestAReplicaThatIsCutOffIsNotImported(t *testing.T) {
 	if result, err := Run(t.Context(), s.Options); !errors.Is(err, errUnsynced) {
 		t.Errorf("got %+v and %v", result, err)
 	}
+}
+
+func TestAKeyThatIsNamedBeforeItsFirstCopyClearsNoDoubt(t *testing.T) {
+	s := newSides(t, "--repl-diskless-sync-delay", "0", "--enable-debug-command", "yes")
+	s.run(s.redis, "SET wallet 1", "DEBUG SET-ACTIVE-EXPIRE 0")
+	other := redis.NewClient(&redis.Options{Addr: s.redis.Options().Addr, DB: 1})
+	defer other.Close()
+	s.run(s.startReplica("6381", "6380"), "REPLICAOF NO ONE", "SET wallet 2")
+	s.await(func() bool { return strings.Contains(s.redis.Info(t.Context()).Val(), "connected_slaves:0") })
+	s.repeat(s.redis, 3*wallets, "'SET', 'wallet' .. i, 100")
+	s.repeat(other, 3*wallets, "'SET', 'wallet' .. i, 100, 'PX', 1")
+	// Picket is first dialled after the watch has begun. Redis names each key that is then found to have run out.
+	s.Picket.DialCtxFn = func(ctx context.Context, addr string, dialer *net.Dialer, _ *tls.Config) (net.Conn, error) {
+		other.Scan(ctx, 0, "", 100*wallets)
+		return dialer.DialContext(ctx, "tcp", addr)
+	}
+	s.follow().reach(Incomplete)
 }

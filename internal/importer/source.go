@@ -48,6 +48,10 @@ type source struct {
 	// bySlot and nodes are nil outside a cluster.
 	bySlot []*shard
 	nodes  map[string]string
+	// holdings has each of a cluster's masters, by its process.
+	holdings map[string]holding
+	// writesBefore is set by openCaughtUp. The source has all of those writes.
+	writesBefore int64
 	// master is the address of a replica's.
 	master  string
 	lineage lineage
@@ -82,8 +86,11 @@ type shard struct {
 	conn              rueidis.Client
 	options           rueidis.ClientOption // that conn was made with
 	isPicket          bool
+	isReadOnly        bool
 	// These count from when its statistics were last reset.
 	commands, connections int64
+	// reached is no earlier than any key that has been read.
+	reached frontier
 	// headroom is nil unless it may evict.
 	headroom *headroom
 	// writeCommands says which of those that it has been asked about are writes.
@@ -113,7 +120,7 @@ func openSourceAt(ctx context.Context, options rueidis.ClientOption, addr, name 
 	if err != nil {
 		return nil, err
 	}
-	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes}
+	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes, holdings: map[string]holding{}}
 	if seed.isPicket { // A tour of its masters would miss keys if a head moved. Any node can scan and read all.
 		delete(masters, seed.addr)
 		src.keys, masters = countKeys(ctx, options, masters), map[string][]string{seed.addr: nil}
@@ -138,7 +145,7 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		return err
 	}
 	slices.Sort(slots)
-	epoch := ""
+	epoch, held := "", holding{Addr: addr}
 	if !s.isPicket && info["role"] == "slave" { // So is a master that has failed over, and it comes back empty.
 		src.master = net.JoinHostPort(info["master_host"], info["master_port"])
 		if info["master_link_status"] != "up" {
@@ -169,11 +176,11 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		if s.headroom, err = headroomOf(info); err != nil {
 			return err
 		}
-		moves, err := s.moves(ctx, slots != nil)
+		stats, err := parseInfo(s.do(ctx, "INFO", "commandstats"))
 		if err != nil {
 			return err
 		}
-		epoch += moves
+		epoch, held.Migrations = epoch+movesIn(stats, slots != nil), migrationsIn(stats)
 		totals, err := parseInfo(s.do(ctx, "INFO", "stats")) // These come second, so that they show any reset that has wiped those counts.
 		if err != nil {
 			return err
@@ -181,7 +188,7 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		s.commands, _ = strconv.ParseInt(totals["total_commands_processed"], 10, 64)
 		s.connections, _ = strconv.ParseInt(totals["total_connections_received"], 10, 64)
 	}
-	s.runID, s.role = info["run_id"], info["role"]
+	s.runID, s.role, s.isReadOnly = info["run_id"], info["role"], info["slave_read_only"] == "1"
 	if s.cluster, err = s.askCluster(ctx); err != nil {
 		return err
 	}
@@ -198,6 +205,9 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 	}
 	keys, err := s.do(ctx, "DBSIZE").AsInt64()
 	src.keys += keys
+	if held.IsEmpty = keys == 0; slots != nil {
+		src.holdings[s.runID] = held
+	}
 	return err
 }
 
@@ -254,12 +264,7 @@ func countKeys(ctx context.Context, options rueidis.ClientOption, masters map[st
 }
 
 // checkUnchanged fails if the masters or their slots are no longer those that were scanned, or if they have evicted keys.
-func (src *source) checkUnchanged(ctx context.Context, options rueidis.ClientOption) error {
-	now, err := openCaughtUp(ctx, options)
-	if err != nil {
-		return err
-	}
-	now.close()
+func (src *source) checkUnchanged(now *source) error {
 	if now.layout != src.layout {
 		return errSourceChanged
 	}
@@ -433,10 +438,9 @@ func (s *shard) epoch(ctx context.Context) (string, error) {
 	return "", err
 }
 
-// moves counts the keys that have left or reached a master. A slot's move that was taken back leaves no other trace.
+// movesIn counts the keys that have left or reached a master. A slot's move that was taken back leaves no other trace.
 // Outside a cluster it counts SWAPDB, which changes every key and names none.
-func (s *shard) moves(ctx context.Context, inCluster bool) (moves string, _ error) {
-	stats, err := parseInfo(s.do(ctx, "INFO", "commandstats"))
+func movesIn(stats map[string]string, inCluster bool) (moves string) {
 	names := []string{"cmdstat_swapdb"}
 	if inCluster {
 		names = []string{"cmdstat_migrate", "cmdstat_restore-asking"}
@@ -446,7 +450,7 @@ func (s *shard) moves(ctx context.Context, inCluster bool) (moves string, _ erro
 			moves += " " + name + ":" + calls
 		}
 	}
-	return moves, err
+	return moves
 }
 
 // scan is pipeline for requests that take or return cursors. A Redis's cursor means nothing to another
@@ -464,6 +468,8 @@ func (s *shard) scan(ctx context.Context, requests ...[]string) ([]rueidis.Redis
 		err = s.expectCluster(ctx)
 	case !s.isPicket && replication["role"] != s.role: // It may have another master's data by now.
 		err = errSourceChanged
+	default:
+		s.reached.advance(historyOf(s.runID, replication))
 	}
 	return replies[:len(requests)], err
 }

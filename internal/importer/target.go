@@ -1,10 +1,12 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,15 +20,24 @@ type picketReader struct {
 	mu      sync.Mutex
 	options rueidis.ClientOption
 	current *shard // nil after an error
+	// failure ended the last try to connect, at triedAt.
+	failure error
+	triedAt time.Time
 }
 
-// node tries the next one, if the last has been dropped.
+// node tries the next one, if the last has been dropped. Calls that wait together share one try.
 func (p *picketReader) node(ctx context.Context) (*shard, error) {
+	called := time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.current != nil {
-		return p.current, nil
+	if p.current == nil && (p.failure == nil || !p.triedAt.After(called)) {
+		p.current, p.failure = p.connectNext(ctx)
+		p.triedAt = time.Now()
 	}
+	return p.current, p.failure
+}
+
+func (p *picketReader) connectNext(ctx context.Context) (*shard, error) {
 	addrs := p.options.InitAddress
 	p.options.InitAddress = slices.Concat(addrs[1:], addrs[:1])
 	// A connection that has asked for the map is sent MOVED as a hint, so another one reads.
@@ -44,7 +55,6 @@ func (p *picketReader) node(ctx context.Context) (*shard, error) {
 		return nil, err
 	}
 	node.isPicket, node.anyProcess, node.tellsDeadlines, node.hasFieldDeadlines = true, true, true, true
-	p.current = node
 	return node, nil
 }
 
@@ -61,21 +71,44 @@ func (p *picketReader) drop(node *shard) {
 // close must follow all other calls.
 func (p *picketReader) close() { p.drop(p.current) }
 
-// read rides out a failover. It returns nil for a key that does not exist.
-func (p *picketReader) read(ctx context.Context, key string) (held *contents, _ error) {
-	for began := time.Now(); ; {
+// findNodes learns of the others while one that the user gave is still up.
+func (p *picketReader) findNodes(ctx context.Context) error {
+	return p.retry(ctx, func(node *shard) error {
+		p.drop(node) // It may be long dead by the first read.
+		return nil
+	})
+}
+
+// read returns nil for a key that does not exist.
+func (p *picketReader) read(ctx context.Context, key string) (held *contents, err error) {
+	err = p.retry(ctx, func(node *shard) (err error) {
+		held, err = node.read(ctx, node.beginReads(ctx, []string{key})[0], func(int) error { return nil })
+		if errors.Is(err, errVanished) {
+			held, err = nil, nil
+		}
+		return err
+	})
+	return held, err
+}
+
+// retry rides out a failover. Its patience begins at the first failure, since a silent node may take that long to fail.
+func (p *picketReader) retry(ctx context.Context, use func(node *shard) error) error {
+	for failedAt := (time.Time{}); ; {
 		node, err := p.node(ctx)
 		if err == nil {
-			held, err = node.read(ctx, node.beginReads(ctx, []string{key})[0], func(int) error { return nil })
+			err = use(node)
 		}
-		if err == nil {
-			return held, nil
-		} else if errors.Is(err, errVanished) {
-			return nil, nil
+		if err == nil || isDenied(err) {
+			return err
 		}
 		p.drop(node)
-		if time.Since(began) > patience || !wait.Sleep(ctx, retryPause) {
-			return nil, err
+		if failedAt = cmp.Or(failedAt, time.Now()); time.Since(failedAt) > patience || !wait.Sleep(ctx, retryPause) {
+			return err
 		}
 	}
+}
+
+func isDenied(err error) bool {
+	reply, isReply := errors.AsType[*rueidis.RedisError](err)
+	return isReply && strings.HasPrefix(reply.Error(), "NOPERM")
 }

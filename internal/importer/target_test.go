@@ -1,8 +1,13 @@
 package importer
 
 import (
+	"context"
+	"crypto/tls"
 	"fmt"
+	"net"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
@@ -81,5 +86,24 @@ func TestAKeyWithNoNameIsFollowed(t *testing.T) {
 		must(t, s.redis.Do(t.Context(), request...).Err())
 		f.reach(Safe)
 		s.expectInPicket(s.dump(s.redis))
+	}
+}
+
+func TestTheGivenNodeMayGoBeforeTheFirstComparison(t *testing.T) {
+	s := newSides(t)
+	s.usePicket(cluster.Config{Managers: 1, Nodes: 2, Settings: view.Settings{Chains: 2, Replicas: 1}})
+	s.run(s.redis, "SET wallet 1")
+	s.finish()
+	given, isGone := s.Picket.InitAddress[0], new(atomic.Bool)
+	s.Picket.InitAddress = []string{given}
+	s.Picket.DialCtxFn = func(ctx context.Context, addr string, dialer *net.Dialer, _ *tls.Config) (net.Conn, error) {
+		if addr == given && isGone.Load() {
+			return nil, syscall.ECONNREFUSED
+		}
+		return dialer.DialContext(ctx, "tcp", addr)
+	}
+	s.Progress = func(_, _ int64) { isGone.Store(true) }
+	if got := s.finish().Counts; got != (Counts{Present: 1}) {
+		t.Errorf("the import came to %+v", got)
 	}
 }

@@ -11,12 +11,12 @@ import (
 
 // countWrites returns how many write commands the masters have run, also in scripts, and in any database. The keys
 // cannot show that: a lock that is taken and freed leaves nothing, and a short-lived key looks like one that ran out.
-// A Picket keeps no such count.
+// A Picket keeps no such count. A read-only replica's is left out, since each expiry on its master reaches it as a write.
 func (src *source) countWrites(ctx context.Context) (int64, error) {
 	var total atomic.Int64
 	var group errgroup.Group
 	for _, s := range src.shards {
-		if !s.isPicket {
+		if !s.isPicket && !s.isReadOnly {
 			group.Go(func() error { return s.addWrites(ctx, &total) })
 		}
 	}
@@ -26,18 +26,27 @@ func (src *source) countWrites(ctx context.Context) (int64, error) {
 
 func (s *shard) addWrites(ctx context.Context, total *atomic.Int64) error {
 	stats, err := parseInfo(s.do(ctx, "INFO", "commandstats"))
+	if err != nil {
+		return err
+	}
+	count, err := s.writesIn(ctx, stats)
+	total.Add(count)
+	return err
+}
+
+func (s *shard) writesIn(ctx context.Context, stats map[string]string) (count int64, _ error) {
 	for name, fields := range stats {
 		command, isCommand := strings.CutPrefix(name, "cmdstat_")
 		if !isCommand {
 			continue
 		}
 		if writes, err := s.isWrite(ctx, command); err != nil {
-			return err
+			return 0, err
 		} else if writes {
-			total.Add(integer(parseFields(fields)["calls"]))
+			count += integer(parseFields(fields)["calls"])
 		}
 	}
-	return err
+	return count, nil
 }
 
 func (s *shard) isWrite(ctx context.Context, command string) (bool, error) {

@@ -2,6 +2,8 @@ package importer
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,5 +51,31 @@ func TestAWriteBetweenTwoRunsHidesNoKey(t *testing.T) {
 	s.repeat(s.redis, 2*wallets, "'SET', 'wallet' .. i, 500")
 	if got := s.finish().Counts; got != (Counts{Copied: 2*wallets - stale, Present: stale, Differing: stale}) {
 		t.Errorf("%d keys are stale, and the import came to %+v", stale, got)
+	}
+}
+
+func TestAnImportFromAReplicaFailsForAWriteAndNotForAnExpiry(t *testing.T) {
+	s := newSides(t, "--repl-diskless-sync-delay", "0", "--enable-debug-command", "yes")
+	s.run(s.redis, "SET wallet 1", "DEBUG SET-ACTIVE-EXPIRE 0")
+	s.Source.InitAddress = []string{s.startReplica("6381", "6380").Options().Addr}
+	s.run(s.redis, "SET session 1 PX 1")
+	s.Progress = func(_, _ int64) { s.await(func() bool { return s.redis.Exists(t.Context(), "session").Val() == 0 }) }
+	s.finish()
+	s.Progress = func(_, _ int64) { s.redis.Del(t.Context(), "wallet") }
+	if _, err := Run(t.Context(), s.Options); !errors.As(err, new(Refusal)) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheAdviceAfterAWriteCoversDeletedKeys(t *testing.T) {
+	s := newSides(t)
+	s.run(s.redis, "SET coupon 1")
+	s.Progress = func(more, _ int64) {
+		if more > 0 {
+			s.redis.Del(t.Context(), "coupon")
+		}
+	}
+	if _, err := Run(t.Context(), s.Options); !strings.Contains(fmt.Sprint(err), "delete the imported keys in Picket") {
+		t.Errorf("got %v", err)
 	}
 }

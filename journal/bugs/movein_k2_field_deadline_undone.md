@@ -7,4 +7,4 @@ Scripts: `movein_k2_field_deadline_undone`. **Fixed.**
 - **Cause.** `REQUIRE` cannot read a field's deadline.
 - **Fix.** An earlier step of the TXN deletes each field whose deadline has changed, so the check of its value refuses the whole TXN. That is `HPEXPIREAT 1 XX` for a field that had none, and otherwise a script.
 - **Test.** `TestAWriteBetweenTheReadAndTheTxnIsNotUndone` in `internal/importer`.
-- **Cost.** Changing a field that has a deadline needs format 9 and the right to `EVAL`. Without those the follower waits, with the reason.
+- **Cost.** The script needs format 9 and the right to `EVAL`. [Without those](carry_needs_new_rights.md), a deadline's removal is noticed, but not its move.

@@ -1,0 +1,10 @@
+# The import needed rights that the release did not
+
+Scripts: `carry_needs_new_rights`. **Fixed.**
+
+- **Found by** a new tester of the fix that made the import [ask for evidence](../following-redis.md#evidence-in-place-of-silence).
+- **How it showed.** A user who may only write got `NOPERM` after a minute. A follower that may run no script waited for ever.
+- **Cause.** Keys that Picket has were read to compare them, and a field's deadline was guarded by a script.
+- **Fix.** A key that the user may not read is listed as not compared, with the release's exit code. The follower asks once whether scripts run. If not, it says so, and guards with `HPEXPIREAT 1 NX`.
+- **Test.** `TestAnImportNeedsNoReadsAndAFollowerNoScripts` in `test`, and `TestWithoutScriptsAFieldThatWasMadeToLastIsKept` in `internal/importer`.
+- **Cost.** That guard notices a deadline that was removed between the read and the TXN, but not one that was moved; the release noticed neither. `GT` and `LT` cannot help, since they only move a deadline, and `REQUIRE` cannot read one.
