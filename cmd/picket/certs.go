@@ -57,7 +57,7 @@ func (c *certsRetireCommand) Run() error {
 
 type certsServerCommand struct {
 	issueFlags
-	Hosts []string `type:"host" arg:"" name:"host" help:"Every name and IP address at which others reach the machine."`
+	Hosts []string `type:"hostpattern" arg:"" name:"host" help:"Every name and IP address at which others reach the machine."`
 }
 
 func (c *certsServerCommand) Run() error { return c.issue(transport.Server, c.Hosts[0], c.Hosts) }

@@ -62,3 +62,10 @@ func TestInitsVariablesChangeNoSetting(t *testing.T) {
 		t.Errorf("a bare command asks for %+v", got)
 	}
 }
+
+func TestACertificateMayCoverAWildcard(t *testing.T) {
+	const pods = "*.picket-node.picket.svc"
+	if hosts := typed(t, "certs", "server", "--ca=c", "--out=o", pods).Certs.Server.Hosts; len(hosts) != 1 || hosts[0] != pods {
+		t.Errorf("its hosts are %q", hosts)
+	}
+}

@@ -15,12 +15,13 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// Types reads the flags that are tagged type:"name", "host", "addr", "peers" or "path", all other text, and all whole numbers.
+// Types reads the flags that are tagged type:"name", "host", "hostpattern", "addr", "peers" or "path", all other text, and all whole numbers.
 // Spaces around a tagged value, or around the items of a list, are dropped.
 func Types() []kong.Option {
 	options := []kong.Option{
 		kong.NamedMapper("name", words(checkName)),
 		kong.NamedMapper("host", words(checkHost)),
+		kong.NamedMapper("hostpattern", words(func(host string) error { return checkHost(strings.TrimPrefix(host, "*.")) })),
 		kong.NamedMapper("addr", words(checkAddr)),
 		kong.NamedMapper("peers", kong.MapperFunc(readPeers)),
 		kong.NamedMapper("path", kong.MapperFunc(readPath)),

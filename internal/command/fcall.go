@@ -45,15 +45,19 @@ type Functions interface {
 var errWritingFunction = errors.New("ERR Can not execute a script with write flag using *_ro command.")
 
 // Bind returns the words of a request that Parse has accepted, with each FCALL bound.
-func Bind(words [][]byte, functions Functions) [][]byte {
+// It refuses one that grows too large, since the words share each library only until they are copied.
+func Bind(words [][]byte, functions Functions) ([][]byte, error) {
 	bound, size := appendBound(make([][]byte, 0, len(words)+1), words, functions), 0
 	for _, word := range bound {
 		size += len(word)
 	}
-	if size > MaxRequest && onlyRepeatsWithoutCode(words) { // A TXN may have been applied while its libraries were smaller.
-		return appendBound(bound[:0], words, oversized{})
+	switch {
+	case size <= MaxRequest:
+		return bound, nil
+	case onlyRepeatsWithoutCode(words): // A TXN may have been applied while its libraries were smaller.
+		return appendBound(bound[:0], words, oversized{}), nil
 	}
-	return bound
+	return nil, errRequestTooLarge
 }
 
 // onlyRepeatsWithoutCode reports whether a request is made of TXNs that each call a function. With no library it can change

@@ -78,7 +78,9 @@ func (d *db) append(out []byte, args [][]byte) []byte {
 	}
 	err := d.request.Parse(args)
 	if err == nil && d.request.Unbound() {
-		err = d.request.Parse(Bind(args, d.library))
+		if args, err = Bind(args, d.library); err == nil {
+			err = d.request.Parse(args)
+		}
 	}
 	if err != nil {
 		return AppendError(out, err.Error())

@@ -29,8 +29,8 @@ func TestAnOversizedExecIsSentOnOnlyIfItCanChangeNothing(t *testing.T) {
 	for queued, wantSent := range map[string]bool{
 		order: true, strings.Join(calls, " "): false, order + " 2 INCR {a}": false, order + " 6 TXN {a} other 2 INCR {a}": false,
 	} {
-		bound := Bind(toArgs(strings.Fields(ExecName+" 0 "+queued)...), oneLibrary(strings.Repeat("-", 240<<10)))
-		if sent := len(slices.Concat(bound...)) <= MaxRequest; sent != wantSent {
+		bound, err := Bind(toArgs(strings.Fields(ExecName+" 0 "+queued)...), oneLibrary(strings.Repeat("-", 240<<10)))
+		if sent := err == nil; sent != wantSent || len(slices.Concat(bound...)) > MaxRequest {
 			t.Errorf("an EXEC that ends in %q is sent on: %v", queued[len(queued)-30:], sent)
 		}
 	}

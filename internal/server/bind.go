@@ -25,10 +25,14 @@ func (c *conn) bind(words [][]byte, request pipeline.Request) (pipeline.Request,
 		catalog = functions.Await(c.pipeline.Arrived() + node.Timing().Patience() - node.Uptime())
 		c.pipeline.Advance() // It has to know the time.
 	}
-	if catalog != nil {
-		words = command.Bind(words, catalog)
+	if catalog == nil {
+		return c.pipeline.Parse(words)
 	}
-	return c.pipeline.Parse(words)
+	bound, err := command.Bind(words, catalog)
+	if err != nil {
+		return request, err
+	}
+	return c.pipeline.Parse(bound)
 }
 
 // withSources gives each EVALSHA of a request its source. A TXN goes on without, since its chain may have its reply. So does
