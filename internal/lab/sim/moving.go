@@ -25,6 +25,7 @@ type moves struct {
 	vouched  map[view.Move]time.Duration // when a member of the target last said that it has not acquired
 	longDead *node                       // so long that none of its answers still counts (R6)
 	misled   bool                        // the last rebuild went by an old layout, so the alarm is due (M4)
+	rebuilt  bool                        // forgetMoves has run
 	tasks    tasks
 }
 
@@ -50,6 +51,7 @@ func (w *world) moving() {
 		m.checkMovesEnd()
 	}
 	m.forgetMoves()
+	m.rebuilt = true
 	m.checkMovesEnd()
 }
 
@@ -170,7 +172,7 @@ func (m *moves) checkStanding(order view.Move, reply move.Reply) {
 func (m *moves) checkMovesEnd() {
 	unfinished := func(o *oracle) bool {
 		state, t := m.manager.state, m.tenureOf(o.id)
-		if state.Chains[o.id].Gone && t.Unborn { // A rebuild has called its split off.
+		if m.rebuilt && state.Chains[o.id].Gone && t.Unborn { // A rebuild has called its split off.
 			return false
 		}
 		slots, any := state.SlotsOf(o.id)
