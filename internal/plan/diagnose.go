@@ -30,6 +30,8 @@ type Diagnosis struct {
 	// Writable says that the head has just reported that it takes writes in the newest view, and that no member's disk hangs in writes.
 	// If only the managers cannot reach the head of a whole chain, the other members' word will do. No slot may be closed.
 	Writable bool
+	// headCutOff says that only the managers miss the head. They need its own word for a move or a drain.
+	headCutOff bool
 	// Tidying says that its last move has ended, and that it has yet to log that, or to drop the rows that are not its own (S8).
 	Tidying bool
 	// Problem says in a few words what is wrong, the same words for every chain with that problem.
@@ -64,14 +66,17 @@ func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 	keepers := p.keepers()
 	for id, c := range p.chains {
 		d := c.diagnose()
-		d.Weight = c.weight.Weight
 		if d.Health == Whole {
 			d.Keepers = keepers[c.View.Chain]
 		}
 		headIsReady := len(c.members) > 0 && c.members[0].says != nil && c.members[0].says.Writable
 		if d.Health == Whole && c.headIsOnlyCutOff(seen) {
-			headIsReady = true
+			if headIsReady = !slices.ContainsFunc(c.members[1:], func(m member) bool { return c.lacksRowsBy(m.says.Tenure) }); !headIsReady {
+				d = lackingRows
+			}
+			d.headCutOff = true
 		}
+		d.Weight = c.weight.Weight
 		d.Writable = headIsReady && c.hungInWrites() == 0 && !c.lacksRows() && !c.closesMovingSlots()
 		d.Tidying = c.Move == nil && c.tenure() != nil && !c.tidy() && !c.lacksRows()
 		for _, l := range c.Learners {
@@ -88,6 +93,9 @@ func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 	}
 	return all
 }
+
+var lackingRows = Diagnosis{Health: Down, Problem: "has restarted from disks that are older than a move, and lacks the keys of some of its slots",
+	Remedy: "bring back its newer disks, or restore a backup into a new cluster"}
 
 // headIsOnlyCutOff reports whether the head has been unheard for so long that its chain-mates would have called it silent,
 // and they all report in the open view. The caller must know that none of them complains (M2).
@@ -177,8 +185,7 @@ func (c *draft) diagnose() Diagnosis {
 		return Diagnosis{Health: Restoring, Problem: "holds only part of a backup, and refuses clients (with --tag, only those of that player)",
 			Remedy: "wait for the restore to finish; if it was interrupted, run `picket restore` again"}
 	case c.lacksRows():
-		return Diagnosis{Health: Down, Problem: "has restarted from disks that are older than a move, and lacks the keys of some of its slots",
-			Remedy: "bring back its newer disks, or restore a backup into a new cluster"}
+		return lackingRows
 	case c.closesMovingSlots():
 		return Diagnosis{Health: Down, Problem: "has restarted amid a split or merge, and refuses the keys of the moving slots until the move's other chain has opened",
 			Remedy: "mend that other chain; its nodes are needed even if it has no slots yet"}

@@ -23,7 +23,7 @@ func (h *Handover) To(s *State, seen *Observations, ours int, theirs map[string]
 			best = name
 		}
 	}
-	troubled := func(d Diagnosis) bool { return d.Health != Whole || !d.Writable }
+	troubled := func(d Diagnosis) bool { return d.Health != Whole || !d.Writable || d.headCutOff }
 	switch {
 	case best == "" || s.Initialized() && !slices.ContainsFunc(Diagnose(s, seen, now), troubled):
 		h.since = time.Time{}

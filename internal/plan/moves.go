@@ -77,8 +77,9 @@ func (c *draft) tidy() bool {
 }
 
 // lacksRows reports whether the chain has restarted from disks that are older than a move to it.
-func (c *draft) lacksRows() bool {
-	t := c.tenure()
+func (c *draft) lacksRows() bool { return c.lacksRowsBy(c.tenure()) }
+
+func (c *draft) lacksRowsBy(t *view.Tenure) bool {
 	return t != nil && t.Settled == c.Epoch && t.Slots != c.slots()
 }
 
