@@ -42,6 +42,8 @@ It now passes 60,000 such histories, and CI runs 25,000.
 ## What is left
 
 - After a rebuild that missed a chain, a new split may give that chain's ID out again. If the old disks return then, two chains share an ID.
-- Two lines of managers may have ordered different moves with one epoch. The rebuild asks for consent where a chain loses slots, but no test has such histories.
+- Two lines of managers may have ordered different moves with one epoch. Asking for consent was thought to be enough, but a tester's
+  [two](bugs/atlas_split_on_spoilt_cluster_drops_rows.md) [histories](bugs/atlas_reused_id_dispossesses_sound_chain.md) then dropped rows that no other chain had.
+  Those two are now recognised, and a claim that is no later than the holder's tenure is refused. The model test still has only one line of managers.
 - The gaps and the list of nodes that an earlier release has already overwritten are not recovered.
 - The simulator does not run `control`, so only a unit test keeps the summary from going back.

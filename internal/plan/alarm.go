@@ -55,8 +55,32 @@ func (h *heard) knowsMove(s *State, id view.ChainID) string {
 		if t.Epoch() <= c.Epoch && (len(c.View.Members) > 0 || !exceeds(t, c.Epoch, slotsIn(c.Holding, id, &s.Settings))) {
 			return ""
 		}
+		if worksWithout(s, id, t) {
+			return ""
+		}
 	}
 	return fmt.Sprintf("a split or merge of chain %d", id)
+}
+
+// worksWithout reports whether the cluster has gone on from a rebuild that missed this tenure's move, with no slot closed by that.
+// Either the move had handed nothing over, or it was a merge whose source has since been restored.
+func worksWithout(s *State, id view.ChainID, t *view.Tenure) bool {
+	c := s.Chains[id]
+	given := slotsIn(c.Holding, id, &s.Settings)
+	switch {
+	case s.Version < era || isFenced(c) || t.Stage == view.Ready || t.Stage == view.Released:
+		return false
+	case t.Slots == given:
+		return t.Settled <= c.Epoch
+	}
+	return given != view.NoSlots && within(given, t.Slots) && !startApart(given, t.Slots) && !slices.ContainsFunc(s.Layout(), func(owner view.Share) bool {
+		return owner.Intersect(t.Slots) != view.NoSlots && (isFenced(s.Chains[owner.Chain]) || !within(owner.Range, t.Slots))
+	})
+}
+
+// isFenced reports whether the chain's view names no replica, as after a rebuild until it restarts.
+func isFenced(c *Chain) bool {
+	return !slices.ContainsFunc(c.View.Members, func(m view.Member) bool { return m.Incarnation != 0 })
 }
 
 // knowsMore names something that the node knows and the managers do not, if there is any.

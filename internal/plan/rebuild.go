@@ -85,12 +85,13 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		return nil, fmt.Errorf("%w; %d missing: %s", ErrNodesMissing, len(missing), strings.Join(missing[:min(len(missing), 20)], ","))
 	}
 	absent := slices.Concat(lost, wiped)
+	namesakes := removeNamesakes(newest, seen, holders)
 	layout, moved, err := recoverLayout(&next.Settings, *newest, seen, holders)
 	if err != nil {
 		return nil, err
 	}
 	holders = padded(holders, len(layout.holdings))
-	if err := checkConsent(newest, layout, seen, holders, absent, acceptLoss); err != nil {
+	if err := checkConsent(newest, layout, seen, holders, namesakes, absent, acceptLoss); err != nil {
 		return nil, err
 	}
 	line := seen.newestHistory()
@@ -131,6 +132,9 @@ func recoverLayout(settings *view.Settings, last view.MapSummary, seen *Observat
 	if !layout.catchUp() {
 		return layout, false, nil
 	}
+	if err := layout.checkHeirs(holders); err != nil {
+		return nil, false, err
+	}
 	settings.FirstChains = first
 	settings.Format, settings.RequiredFormat = max(settings.Format, format.Nine), max(settings.RequiredFormat, format.Nine)
 	return layout, true, nil
@@ -140,7 +144,7 @@ func recoverLayout(settings *view.Settings, last view.MapSummary, seen *Observat
 //
 // With the views gone, nothing says that a node which is absent had not carried a chain on alone.
 // Only a head that takes writes at this moment shows that its chain has every write.
-func checkConsent(last *view.MapSummary, layout *relayout, seen *Observations, holders [][]string, absent []string, accepted view.Chains) error {
+func checkConsent(last *view.MapSummary, layout *relayout, seen *Observations, holders [][]string, namesakes map[view.ChainID][]string, absent []string, accepted view.Chains) error {
 	newest := seen.newestHistory()
 	var atRisk view.Chains
 	reasons := map[string]bool{}
@@ -153,7 +157,10 @@ func checkConsent(last *view.MapSummary, layout *relayout, seen *Observations, h
 				forked++
 			}
 		}
-		switch h := layout.holdings[id]; {
+		switch h, others := layout.holdings[id], namesakes[id]; {
+		case len(others) > 0:
+			reasons[fmt.Sprintf("two chains have had the ID %d, and only one is kept, so first copy the folders of %s, "+
+				"which have the keys of the other", id, strings.Join(others, ", "))] = true
 		case len(nodes) > 0 && layout.dispossesses(id):
 			reasons["another chain has taken over some of their slots, and what they hold of those is dropped"] = true
 		case h.Retired, h.Awaits != nil && h.Move == nil && len(absent) == 0: // It has no writes to lose.

@@ -20,6 +20,7 @@ type relayout struct {
 	holdings   []view.Holding
 	known      []view.Epoch // the latest at which the map or the chain's own tenure gives its slots
 	claims     []claim
+	winners    []claim // by slot
 	// ceilings are the moves that a chain's record has missed. Neither chain of a move has slots above those that move.
 	ceilings map[view.ChainID][]view.Move
 }
@@ -120,6 +121,12 @@ func (r *relayout) claimForPartner(id view.ChainID, t *view.Tenure) {
 	if partner == id {
 		partner = move.To
 	}
+	if r.splitIntoNamesake(id, t) {
+		if gaveAway(id, t) {
+			r.note(nobody, move.Slots, move.Epoch)
+		}
+		return
+	}
 	h := r.holdings[partner]
 	if gaveAway(id, t) && !inMove(t) && h.Epoch <= t.Settled {
 		r.note(partner, move.Slots, t.Settled)
@@ -160,7 +167,9 @@ func (r *relayout) pairMoves() {
 			continue
 		}
 		owner := r.ownerAfter(move)
-		if r.known[owner] > move.Epoch+1 { // It claims them itself, unless it has passed them on.
+		if r.neverJoined(move) {
+			owner = move.From
+		} else if r.known[owner] > move.Epoch+1 { // It claims them itself, unless it has passed them on.
 			owner = nobody
 		}
 		r.note(owner, move.Slots, move.Epoch)
@@ -213,20 +222,20 @@ func (r *relayout) shapeClaims() {
 // award gives each slot to the chain with the latest claim. Slots whose owner has left no trace get a chain of their own,
 // which is lost: they stay closed until a disk or a backup brings them.
 func (r *relayout) award() {
-	owners := slices.Repeat([]view.ChainID{nobody}, view.SlotCount)
+	r.winners = slices.Repeat([]claim{{Share: view.Share{Chain: nobody}}}, view.SlotCount)
 	slices.SortStableFunc(r.claims, func(a, b claim) int { return cmp.Compare(a.epoch, b.epoch) })
 	for _, c := range r.claims {
 		for slot := c.First; slot <= c.Last; slot++ {
-			owners[slot] = c.Chain
+			r.winners[slot] = c
 		}
 	}
 	won := slices.Repeat([]view.Range{view.NoSlots}, len(r.holdings))
 	for first, end := 0, 0; first < view.SlotCount; first = end {
-		for end < view.SlotCount && owners[end] == owners[first] {
+		for end < view.SlotCount && r.winners[end].Chain == r.winners[first].Chain {
 			end++
 		}
 		run := view.Range{First: view.Slot(first), Last: view.Slot(end - 1)}
-		if id := owners[first]; id != nobody && won[id] == view.NoSlots {
+		if id := r.winners[first].Chain; id != nobody && won[id] == view.NoSlots {
 			won[id] = run
 		} else {
 			r.holdings = append(r.holdings, view.Holding{Slots: &run, Epoch: 1}) // Any chain that has acquired them has a later epoch.
@@ -295,12 +304,16 @@ func (r *relayout) reviewPromises() {
 
 // dispossesses reports whether a chain loses slots that both its log and the nodes' map gave it. It may have taken writes for those.
 func (r *relayout) dispossesses(id view.ChainID) bool {
+	return !within(r.served(id), r.slotsOf(id, r.holdings[id]))
+}
+
+func (r *relayout) served(id view.ChainID) view.Range {
 	t := r.tenureOf(id)
 	served := staying(t)
 	if was := r.remembered[id]; was.Epoch > t.Settled {
 		served = served.Intersect(r.slotsOf(id, was))
 	}
-	return !within(served, r.slotsOf(id, r.holdings[id]))
+	return served
 }
 
 func (r *relayout) tenureOf(id view.ChainID) *view.Tenure {

@@ -1,0 +1,11 @@
+# An upgrade halted a cluster that worked
+
+Scripts: `atlas_upgrade_halts_working_cluster`. **Fixed.**
+
+- **Found by** a new tester of the fix for [rebuilds](../rebuilding-the-layout.md).
+- **How it showed.** A rebuild by `07516e4a` had forgotten a merge, and the cluster served every key. The first new leader raised the alarm, which outlasted a roll back.
+- **Cause.** Any tenure of a later epoch raised it.
+- **Fix.** A chain that has restarted since a rebuild raises none for a move that handed nothing over, or for a merge whose source has been restored.
+- **Test.** `TestM4AForgottenMoveThatClosesNoSlotRaisesNoAlarm` in `internal/plan`.
+- **Cost.** Such a cluster goes on as it did, so a later move of that chain may hang until a rebuild.
+- **What is left.** If the source was restored, a later rebuild still prefers the merged chain's older rows. It first names the restored chain as losing writes, and asks for consent.
