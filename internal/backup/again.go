@@ -45,10 +45,10 @@ var anyLoss = regexp.MustCompile(`^[0-9a-f]{16}`)
 // The name does not tell which of the two is newer, so the operator must.
 var errOtherBackup = errors.New("a restore of this chain from another backup is unfinished; run that again, or give --start-over to drop what it has brought")
 
-// startOver does nothing unless an earlier run has begun with other recent changes, or with another backup.
-func (c *cluster) startOver(ctx context.Context, s *source, id view.ChainID) error {
+// startOver does nothing unless an earlier run has begun with other recent changes or chunks, or with another backup.
+func (c *cluster) startOver(ctx context.Context, s *source, id view.ChainID, name string) error {
 	at, err := c.restorationOf(ctx, id)
-	r := request{Action: actStartOver, Chain: id, Backup: s.sealOfLost(), Cut: s.cutOfLoss(at.Backup)}
+	r := request{Action: actStartOver, Chain: id, Backup: name, Cut: s.cutOfLoss(at.Backup)}
 	if other := anyLoss.FindString(at.Backup); err == nil && r.Cut == "" && !at.Done && isLossOf(other, at.Backup) {
 		if r.Cut = other; !c.StartOver {
 			return errOtherBackup

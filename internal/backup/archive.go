@@ -26,6 +26,8 @@ type Cut struct {
 	Changes map[view.ChainID][]File `json:"changes"`
 	// Snapshots take the place of all the earlier files of some chains, whose feeds had lost entries. One with no content is of a chain that has gone.
 	Snapshots map[view.ChainID]File `json:"snapshots,omitempty"`
+	// Skew is as in a Manifest.
+	Skew time.Duration `json:"skew,omitempty"`
 	// Layout is as in a Manifest.
 	Layout view.Layout `json:"layout,omitempty"`
 	// RequiredFormat is the cluster's, which may have been upgraded since the backup.
@@ -91,7 +93,7 @@ func (m *Manifest) extend(cut Cut) error {
 		return fmt.Errorf("the archive is damaged: its cut at %s does not give every slot to one chain", formatTime(cut.At))
 	}
 	m.Began = cmp.Or(cut.Began, m.Began) // An earlier release's cut does not say.
-	m.CutAt, m.Settings.RequiredFormat = cut.At, max(m.Settings.RequiredFormat, cut.RequiredFormat)
+	m.CutAt, m.Skew, m.Settings.RequiredFormat = cut.At, cut.Skew, max(m.Settings.RequiredFormat, cut.RequiredFormat)
 	return nil
 }
 
@@ -274,9 +276,11 @@ func (r *archiver) addCut(ctx context.Context) error {
 	cut := Cut{Changes: map[view.ChainID][]File{}, Snapshots: map[view.ChainID]File{}, NextRound: r.covered + 1}
 	err := r.persist(ctx, func(attempt int) (err error) {
 		cut.Began = time.Now().UTC()
-		if cut.At, cut.Layout, err = r.advanceToCut(ctx); err != nil && attempt+1 == attemptsPerCut {
+		var when stamp
+		if when, cut.Layout, err = r.advanceToCut(ctx); err != nil && attempt+1 == attemptsPerCut {
 			return fmt.Errorf("%w; %w", err, errGaveUp)
 		}
+		cut.At, cut.Skew = when.at, when.skew
 		return err
 	})
 	if err != nil {

@@ -33,12 +33,12 @@ var errCutTooSlow = errors.New("some head was too slow for a cut across all chai
 
 // findCut returns a position for each of the chains, indexed by ChainID. Those entries may not have committed yet.
 // It also returns a time just after their instant.
-func (c *cluster) findCut(ctx context.Context, chains []view.ChainID) ([]view.Position, time.Time, error) {
+func (c *cluster) findCut(ctx context.Context, chains []view.ChainID) ([]view.Position, stamp, error) {
 	headed := map[string][]view.ChainID{}
 	for _, id := range chains {
 		members := c.chain(id).Members
 		if len(members) == 0 {
-			return nil, time.Time{}, fmt.Errorf("chain %d has no members", id)
+			return nil, stamp{}, fmt.Errorf("chain %d has no members", id)
 		}
 		headed[members[0]] = append(headed[members[0]], id)
 	}
@@ -75,7 +75,7 @@ func (c *cluster) findCut(ctx context.Context, chains []view.ChainID) ([]view.Po
 		})
 	}
 	err := group.Wait()
-	return cut, stampOf(time.Now(), times), err
+	return cut, newStamp(time.Now(), times), err
 }
 
 // barrier lets nobody pass until all have come.

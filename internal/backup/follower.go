@@ -214,12 +214,12 @@ func (f *follower) storeChanges(ctx context.Context, id view.ChainID, files *fol
 }
 
 // advanceToCut makes one attempt to bring all chains to one instant. It returns a time just after that, and a Manifest's Layout.
-func (f *follower) advanceToCut(ctx context.Context) (time.Time, view.Layout, error) {
+func (f *follower) advanceToCut(ctx context.Context) (stamp, view.Layout, error) {
 	f.admit()
 	chains, before := f.active(), f.status.Load()
 	cut, at, err := f.findCut(ctx, chains)
 	if err != nil {
-		return time.Time{}, nil, err
+		return stamp{}, nil, err
 	}
 	if err = f.advance(ctx, chains, cut); errors.Is(err, errCutUndone) || errors.Is(err, errGone) {
 		err = errors.New(err.Error()) // That is the end of this cut only.

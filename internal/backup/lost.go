@@ -97,16 +97,16 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 		if len(nodes) == 0 {
 			return errors.New("it has no node; start one, on an empty disk if need be")
 		}
-		_, err := c.ask(ctx, nodes[attempt%len(nodes)], request{Action: actSeed, Chain: id, Backup: s.sealOfLost()})
+		_, err := c.ask(ctx, nodes[attempt%len(nodes)], request{Action: actSeed, Chain: id, Backup: l.seal()})
 		return errors.Join(err, fmt.Errorf("it has not started again; one of %v must be running, on an empty disk if need be", nodes))
 	})
 	if err == nil {
-		err = c.startOver(ctx, s, id)
+		err = c.startOver(ctx, s, id, l.seal())
 	}
 	if err == errOtherBackup {
 		return nil, unchanged(err)
 	} else if err == nil {
-		err = c.fill(ctx, l.filling().withBlindSpots(l.BlindSpots), request{Chain: id, Backup: s.sealOfLost(), AfterLoss: true})
+		err = c.fill(ctx, l.filling().withBlindSpots(l.BlindSpots), request{Chain: id, Backup: l.seal(), AfterLoss: true})
 	}
 	if l.Waits = errors.Is(err, errWaits); err != nil && !l.Waits {
 		return nil, unfinished(err)
@@ -141,7 +141,7 @@ func (l *loss) expectClosed(ctx context.Context) error {
 	if err := c.awaitNewStatus(ctx); err != nil || c.isLost(l.chain) {
 		return err
 	}
-	answer, err := c.askHead(ctx, request{Action: actInspect, Chain: l.chain, Backup: l.source.sealOfLost()}, nil)
+	answer, err := c.askHead(ctx, request{Action: actInspect, Chain: l.chain, Backup: l.seal()}, nil)
 	switch at := answer.Restoration; {
 	case err != nil && !isFinal(err):
 		return err

@@ -49,6 +49,8 @@ type Manifest struct {
 	// CutAt is just after the instant at which all chains are. It is zero if there is no such instant.
 	CutAt     time.Time `json:"cut_at,omitzero"`
 	Encrypted bool      `json:"encrypted,omitempty"`
+	// Skew is how far the cluster's time was ahead of CutAt, which is on the command's clock, if they disagreed.
+	Skew time.Duration `json:"skew,omitempty"`
 	// Archived says that an archive has taken it, and had begun its count by then. Earlier releases do not say.
 	Archived bool `json:"archived,omitempty"`
 	// Keys name those to which it is encrypted. Earlier releases do not say.
@@ -147,8 +149,11 @@ func (c ChainFiles) Size() (total int64) {
 	return total
 }
 
-// asOf names the backup's instant, as --to takes it. Only Began is a time before which it surely lacks no write.
-func (m *Manifest) asOf() time.Time {
+// asOf is the cluster's time at the backup's instant, by which keys had expired.
+func (m *Manifest) asOf() time.Time { return m.instant().Add(m.Skew) }
+
+// instant names the backup's instant, as --to takes it. Only Began is a time before which it surely lacks no write.
+func (m *Manifest) instant() time.Time {
 	if m.CutAt.IsZero() {
 		return m.Began
 	}

@@ -84,7 +84,7 @@ func (h *tagHistory) readRunBefore(ctx context.Context, s *source) {
 // add makes a run's list again, from its cut to its own entry or the cut of s, whichever comes first.
 func (u *Undone) add(ctx context.Context, s *source, tag []byte, run uuid.UUID) {
 	cut := cutOfRun(run)
-	if cut.UnixMilli() == s.asOf().UnixMilli() {
+	if cut.UnixMilli() == s.instant().UnixMilli() {
 		return
 	}
 	then, err := openSource(ctx, Options{To: cut.Add(time.Millisecond - 1), Identities: s.identities}, s.storage.location)

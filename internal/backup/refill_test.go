@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -68,4 +71,70 @@ func (s *shop) valuesInFeed(chain int) map[string]string {
 		s.t.Fatal(err)
 	}
 	return values
+}
+
+//ci:long
+func TestARestoredHeirsFeedWaitsForItsSource(t *testing.T) {
+	config := withChains(1)
+	config.Nodes = 6
+	dir, s := t.TempDir(), start(t, config)
+	for range 40 { // The source's feed takes many pages.
+		s.commit(client.NewTxn().Set("{b}save", strings.Repeat("x", 200_000)))
+	}
+	s.commit(client.NewTxn().Set("{a}coins", "1000"))
+	s.reshape(2, func() {})
+	s.awaitApart()
+	s.commit(client.NewTxn().Set("{a}coins", "100"))
+	a := s.startArchive(s.options(), dir)
+	a.await(0)
+	a.stop()
+	s.lose(1)
+	_, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, 1, nil)
+	must(t, err)
+	var heard []string
+	both := errors.New("both have come")
+	err = s.store.Follow(clustertest.Context(t), []client.Cursor{client.Oldest, client.Oldest}, func(page client.Page) error {
+		for _, entry := range page.Entries {
+			for _, change := range entry.Changes {
+				if change.Command == "SET" && change.Key == "{a}coins" {
+					heard = append(heard, change.Args[0])
+				}
+			}
+		}
+		if len(heard) >= 2 {
+			return both
+		}
+		return nil
+	})
+	if !errors.Is(err, both) || !slices.Equal(heard, []string{"1000", "100"}) {
+		t.Errorf("the feed gives %v, and ends with: %v", heard, err)
+	}
+}
+
+//ci:long
+func TestARestoredHeirThatForgotItsSourceRefusesReadersFromTheStart(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, unreplicated(3, 1))
+	s.reshape(2, func() {})
+	s.expectOutput(nil, "chain", "split", "1")
+	s.awaitStatus(func(status *control.Status) bool {
+		return len(status.Chains) == 3 && status.Reshaped() && status.Whole() && status.Chains[1].Members[0] != status.Chains[0].Members[0] &&
+			status.Chains[1].Members[0] != status.Chains[2].Members[0]
+	})
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	s.lose(1)
+	_, err = backup.RestoreChain(ctx, s.options(), dir, 1, nil)
+	must(t, err)
+	served := errors.New("served")
+	for from, want := range map[client.Cursor]error{client.Oldest: client.ErrBadCursor, client.Newest: served} {
+		err := s.store.Follow(ctx, []client.Cursor{client.End, from, client.End}, func(page client.Page) error {
+			if page.Chain == 1 {
+				return served
+			}
+			return nil
+		})
+		if !errors.Is(err, want) {
+			t.Errorf("from %s: %v", from, err)
+		}
+	}
 }

@@ -22,3 +22,10 @@ func TestACutHasTheClustersTimeIfTheCommandsIsWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestACutIsNamedByTheCommandsClock(t *testing.T) {
+	now := time.Now().Truncate(time.Millisecond)
+	if s := newStamp(now.Add(time.Hour), []timeRange{{now, now}}); s.at.Sub(now) != time.Hour+time.Millisecond || s.skew != -time.Hour {
+		t.Errorf("a command that is an hour ahead of %v stamps %v, with a skew of %v", now, s.at, s.skew)
+	}
+}

@@ -42,7 +42,7 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 		return nil, unchanged(err)
 	}
 	rows, tombstone, keys := excerpt.Tag()
-	h := newTagHistory(s, tag, excerpt, newRun(tag, s.asOf()))
+	h := newTagHistory(s, tag, excerpt, newRun(tag, s.instant()))
 	h.Keys = keys
 	id := c.layout.ChainOf(slot)
 
@@ -156,7 +156,7 @@ type tagHistory struct {
 
 func newTagHistory(s *source, tag []byte, excerpt *command.Excerpt, run uuid.UUID) *tagHistory {
 	id := s.layout().ChainOf(command.SlotOfTag(tag))
-	return &tagHistory{Mended: Mended{Manifest: s.Manifest, AsOf: s.asOf()}, tag: tag, requestID: run.String(), stays: map[view.ChainID]stay{},
+	return &tagHistory{Mended: Mended{Manifest: s.Manifest, AsOf: s.instant()}, tag: tag, requestID: run.String(), stays: map[view.ChainID]stay{},
 		stay: stay{chain: id, excerpt: excerpt, lastBefore: command.LastSerial(excerpt.State()), tenure: s.tenureOf(id), at: s.end(id)}}
 }
 

@@ -63,7 +63,9 @@ func take(ctx context.Context, options Options, location string, forArchive bool
 		err = fmt.Errorf("no chain could be read; chain %d: %s", first, f.filesOf(first).Missing)
 	}
 	if err == nil {
-		m.CutAt, m.Layout, err = f.finishAtCut(ctx)
+		var when stamp
+		when, m.Layout, err = f.finishAtCut(ctx)
+		m.CutAt, m.Skew = when.at, when.skew
 	}
 	m.Chains = make([]ChainFiles, f.idsFollowed())
 	for id, chain := range f.chains {
@@ -113,7 +115,7 @@ func (f *follower) copyChains(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (f *follower) finishAtCut(ctx context.Context) (at time.Time, layout view.Layout, err error) {
+func (f *follower) finishAtCut(ctx context.Context) (at stamp, layout view.Layout, err error) {
 	err = f.persist(ctx, func(int) (err error) {
 		at, layout, err = f.advanceToCut(ctx)
 		return err
@@ -125,7 +127,7 @@ func (f *follower) finishAtCut(ctx context.Context) (at time.Time, layout view.L
 		return at, nil, fmt.Errorf("%w; to accept a backup whose chains are not at one instant, give --partial", err)
 	}
 	layout, err = f.likelyLayout()
-	return time.Time{}, layout, err
+	return stamp{}, layout, err
 }
 
 // copyChain tries each member in turn.

@@ -1,7 +1,9 @@
 package command
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -74,7 +76,25 @@ type handOver struct {
 	after view.Seq // For slots that come, the other chain has no change to them beyond this.
 }
 
+// handOverKey is never stored. A restore notes a hand-over for the feed as the removal of one of its fields.
+var handOverKey = []byte{kv.SpaceChain, 'T', 'f'}
+
+// HandOverNote returns the rows of a restore's step that holds readers until they have read another chain up to an entry.
+func HandOverNote(other view.ChainID, after view.Seq) (rows kv.Batch) {
+	rows.Add(kv.Op{Kind: kv.Delete, Key: handOverKey, Field: fmt.Appendf(nil, "%d %d", other, after)})
+	return rows
+}
+
 func handOverIn(effects kv.Batch) (handOver, bool) {
+	if kv.IsRestoreStep(effects) {
+		for op := range effects.Ops() {
+			if bytes.Equal(op.Key, handOverKey) {
+				var h handOver
+				_, err := fmt.Sscanf(string(op.Field), "%d %d", &h.other, &h.after)
+				return h, err == nil
+			}
+		}
+	}
 	if !kv.IsMoveStep(effects) {
 		return handOver{}, false
 	}

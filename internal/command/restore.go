@@ -24,10 +24,14 @@ type Excerpt struct {
 	tag    []byte
 	state  *kv.Memory
 	sought map[string]bool // other kv keys to keep
+	// Tenure is the chain's last, if it has any.
+	Tenure view.Tenure
 }
 
 // NewExcerpt returns that of an empty chain.
-func NewExcerpt(tag []byte) *Excerpt { return &Excerpt{tag, kv.NewMemory(), map[string]bool{}} }
+func NewExcerpt(tag []byte) *Excerpt {
+	return &Excerpt{tag: tag, state: kv.NewMemory(), sought: map[string]bool{}}
+}
 
 // Apply takes the chain's next rows, or an entry's effects.
 func (e *Excerpt) Apply(effects kv.Batch) {
@@ -37,6 +41,12 @@ func (e *Excerpt) Apply(effects kv.Batch) {
 		if bytes.Equal(op.Key, outboxKey) || bytes.Equal(op.Key, labelsKey) || isInbox(op.Key) || bytes.Equal(op.Key, tombstone) || isOfTag(op.Key, e.tag) ||
 			bytes.Equal(op.Key, escrowKey) || bytes.Equal(op.Key, restorationKey) || e.sought[string(op.Key)] {
 			kept.Add(op)
+		} else if op.Key[0] == kv.SpaceChain { // The effects may be of many entries, and TenureIn finds only the first.
+			var row kv.Batch
+			row.Add(op)
+			if t, found := kv.TenureIn(row); found {
+				e.Tenure = t
+			}
 		}
 	}
 	e.state.Apply(kept)

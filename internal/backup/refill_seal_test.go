@@ -1,0 +1,18 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func TestTheFirstSplitChangesALostChainsSealWithItsChunks(t *testing.T) {
+	l := &loss{source: &source{Manifest: new(Manifest)}, cluster: new(cluster), now: view.Layout{{Range: view.EvenSlots(0, 2)}}}
+	l.cluster.status.Store(new(control.Status))
+	before := l.seal()
+	l.cluster.settings.FirstChains = 2
+	if after := l.seal(); after == before || l.source.cutOfLoss(before) == "" {
+		t.Errorf("a restore that began as %q would not start over as %q", before, after)
+	}
+}
