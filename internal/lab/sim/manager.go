@@ -181,7 +181,7 @@ func (m *manager) adopt(next *plan.State) {
 		}
 		if is.View.Number != was.View.Number {
 			m.chains[id].noteIssued(was, is)
-			m.chains[id].checkTakeover(before, &is.View)
+			m.chains[id].checkTakeover(before, is)
 			issued = append(issued, &is.View)
 			if old := was.View.Members; len(old) > 0 && is.View.Index(old[0].Node, old[0].Incarnation) > 0 {
 				m.springMoveTrap(m.byName[old[0].Node])

@@ -226,6 +226,9 @@ func (o *oracle) noteRestart(n *node) {
 func (o *oracle) noteIssued(was, is *plan.Chain) {
 	o.tracef("chain %d: %v (%s)", o.id, is.View, is.History[len(is.History)-1].Reason)
 	o.issuedAt, o.fewClocks = o.now, o.fewClocks || o.sizesOf(&is.View).Replicas < 3
+	if (is.Gone || len(is.View.Members) == 0) && !is.Retired {
+		o.fail(ChainsEnd, "%v ends a chain that has not retired", is.View)
+	}
 	if was.View.Number == 0 || was.View.Provisional || is.Gone {
 		o.reachIf(was.View.Provisional && is.View.Provisional, BootstrapRetried)
 		return

@@ -75,8 +75,12 @@ func (n *node) checkBriefing(known *plan.State) {
 
 // checkTakeover is V7, judged by what the left-out members could do and not by what the planner
 // knows: each must either need the promise of a member that stays, or be unable to win the arbiters.
-func (o *oracle) checkTakeover(before *plan.State, next *view.View) {
-	if len(next.Members) == 0 { // The chain has gone, and had no slot that a lease could serve.
+func (o *oracle) checkTakeover(before *plan.State, is *plan.Chain) {
+	next := &is.View
+	if len(next.Members) == 0 {
+		if !is.Retired { // A retired chain has no slot that a lease could serve.
+			o.fail(TakeoverWaits, "%v leaves out every member of a chain that has not retired", next)
+		}
 		return
 	}
 	for _, r := range o.replicas {
