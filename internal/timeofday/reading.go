@@ -23,6 +23,7 @@ type Reading struct {
 	span        time.Duration // from the earliest that it can be to the latest
 	bound       kv.Bound
 	isTrusted   bool
+	hasEarliest bool // span holds although no time is trusted
 	objects     bool // see Clock.objects
 	trusted     offset
 	doubtUntil  time.Duration
@@ -49,10 +50,12 @@ func (c *Clock) publish(v vote) {
 		all := c.vote(true)
 		outvoted := all.near(c.own) >= all.majority() && c.now >= c.tie.heldUntil
 		var agreed bool
-		if r.latest, agreed = c.peers.latest(c.own, outvoted); len(c.peers.samples) == 0 {
-			r.bound = kv.Unknown
+		if r.latest, agreed = c.peers.latest(c.own, outvoted); len(c.peers.samples) == 0 || all.clocks() < all.majority() {
+			r.bound = kv.Unknown // Only a majority is sure to have a right clock in it.
 		} else if !agreed {
 			r.bound = kv.Contested
+		} else if earliest, ok := c.earliest(v); ok {
+			r.span, r.hasEarliest = r.latest-min(earliest, r.latest), true
 		}
 	} else {
 		r.isTrusted, r.trusted, r.latest, r.Error = true, b.trusted, b.trusted, c.own-b.trusted
@@ -84,7 +87,7 @@ func (c *Clock) Read() *Reading { return c.reading.Load() }
 // At returns the latest that the time of day can be, and how much is in doubt.
 func (r *Reading) At(now time.Duration) (kv.Timestamp, kv.Doubt) {
 	latest := kv.Timestamp((now + r.latest).Milliseconds())
-	if !r.isTrusted {
+	if !r.isTrusted && !r.hasEarliest {
 		return latest, kv.Doubt{Span: latest, Bound: r.bound}
 	}
 	return latest, kv.Doubt{Span: kv.Timestamp(r.span.Milliseconds()), Bound: r.bound}

@@ -49,11 +49,29 @@ func (c *Clock) begin(v vote) {
 		}
 		c.tie.heldUntil = c.now + min(c.now-c.tie.since, LongestDoubt)
 	}
-	// Those with a memo go first, and the others inherit. The other way round, one node that has lost its memo would undo them all.
-	waits := c.now < c.tie.heldUntil || c.memo == (Memo{}) && c.peers.anyObjects()
-	if !waits && v.agreesWithin(c.lease) && v.carries(shown, c.quorum) {
+	if !c.waits() && v.agreesWithin(c.lease) && v.carries(shown, c.quorum) {
 		c.trust(shown - c.memo.left(c.now+shown))
 	}
+}
+
+// waits lets those with a memo go first, and the others inherit. The other way round, one node that has lost its memo would undo them all.
+func (c *Clock) waits() bool {
+	return c.now < c.tie.heldUntil || c.memo == (Memo{}) && c.peers.anyObjects()
+}
+
+// earliest is for a node that would trust a time, were the clocks not a few seconds apart.
+// It returns one that a majority of them has reached, as has every time that a peer trusts.
+func (c *Clock) earliest(v vote) (_ offset, ok bool) {
+	if c.waits() || c.objects() || !v.agreesWithin(SmallestJump) || !v.carries(v.median(c.own), c.quorum) || c.quorum == 0 {
+		return 0, false
+	}
+	earliest := v.lows[v.clocks()-v.majority()]
+	for _, s := range c.peers.samples {
+		if low, _ := s.bounds(s.Trusted); s.Trusted != 0 {
+			earliest = min(earliest, low)
+		}
+	}
+	return earliest, true
 }
 
 // objects reports whether a node with no time knows that a quorum's may be wrong.

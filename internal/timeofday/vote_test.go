@@ -151,3 +151,30 @@ func TestTheOnlyMachineIsAMajority(t *testing.T) {
 	v.hear("a2 a3", 0)
 	v.expectRight(t)
 }
+
+func TestAMinoritySetsNoDeadlineAtAStart(t *testing.T) {
+	for _, skew := range clockErrors {
+		v := newVoter(3, skew, "a1 b1 c1", "a1 d1 e1", "a1 f1 g1")
+		for range 2 * SettleTime / beat {
+			v.pass(beat)
+			v.hear("b1 c1", skew)
+			v.expectNothingEarly(t)
+		}
+		v.hear("d1 e1 f1 g1", 0)
+		v.expectRight(t)
+	}
+}
+
+func TestClocksAFewSecondsApartBoundTheTimeAtAStart(t *testing.T) {
+	for _, skew := range []time.Duration{3 * time.Second, -3 * time.Second} {
+		for _, own := range []time.Duration{0, skew} {
+			v := newVoter(3, own, "a1 b1 c1", "a1 c1 d1")
+			v.hear("b1", own)
+			v.hear("c1 d1", skew-own)
+			v.expectNothingEarly(t)
+			if _, doubt := v.Read().At(v.elapsed); doubt != (kv.Doubt{Span: 3000}) {
+				t.Errorf("with its clock off by %v, and half by %v: %+v", own, skew, doubt)
+			}
+		}
+	}
+}
