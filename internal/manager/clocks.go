@@ -35,7 +35,7 @@ func clockProblems(s *control.Status, add func(what, remedy string)) {
 			"Check the time of day on the nodes. If it is wrong, set it right. "+otherwise+", and then deletes what is due.")
 	}
 	if lone := nodesThat(s, func(n control.NodeStatus) bool { return n.LoneClock }); len(lone) > 0 {
-		add(fmt.Sprintf("Chains headed by %s (%s) refuse writes with a lifetime, or count it from the later clock, and expire nothing: since the node started, too few of its peers' machines have shown it the same time.",
+		add(fmt.Sprintf("Chains headed by %s (%s) refuse writes with a lifetime, or count it from the later clock, and expire keys late or not at all: since the node started, too few of its peers' machines have shown it the same time.",
 			counted(len(lone), "node"), abridge(lone)),
 			"Start the nodes that share its chains. If they run, check the time of day on each. If the node must serve without them and its clock is right, run `picket clock accept`.")
 	}

@@ -1,6 +1,10 @@
 package plan
 
-import "github.com/tallow-arcade/picket/internal/view"
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
 
 // Map returns what the nodes are to be told.
 func (s *State) Map() *view.Map { return new(Mapper).Map(s) }
@@ -24,7 +28,11 @@ func (p *Mapper) Map(s *State) *view.Map {
 	}
 	for name, n := range s.Nodes {
 		m.Nodes[name] = n.NodeInfo
+		if n.Lost {
+			m.Lost = append(m.Lost, name)
+		}
 	}
+	slices.Sort(m.Lost)
 	var before []*Chain
 	if p.state != nil && p.state.Settings == s.Settings {
 		before = p.state.Chains

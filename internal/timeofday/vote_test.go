@@ -178,3 +178,17 @@ func TestClocksAFewSecondsApartBoundTheTimeAtAStart(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineThatIsDeclaredLostHasNoVote(t *testing.T) {
+	v := newVoter(3, 0, "b1 b2 b3")
+	v.setViews("a1 a2 a3")
+	v.latest.Lost = []string{"b1", "b2"}
+	v.hear("a2 a3", 0)
+	if _, doubt := v.Read().At(v.elapsed); doubt.Bound != kv.Unknown {
+		t.Fatalf("a machine with a node that is only silent was not counted: %+v", doubt)
+	}
+	v.setViews("a1 a2 a3")
+	v.latest.Lost = []string{"b1", "b2", "b3"}
+	v.hear("a2 a3", 0)
+	v.expectRight(t)
+}

@@ -39,7 +39,9 @@ func (v *voters) update() {
 
 	clear(v.expected)
 	for node := range m.Nodes {
-		v.expected[v.machineOf(node)] = struct{}{}
+		if _, lost := slices.BinarySearch(m.Lost, node); !lost {
+			v.expected[v.machineOf(node)] = struct{}{}
+		}
 	}
 	v.machines = len(v.expected)
 	clear(v.expected)

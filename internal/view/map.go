@@ -14,6 +14,8 @@ type Map struct {
 	Settings Settings            `json:"settings"`
 	Nodes    map[string]NodeInfo `json:"nodes"`
 	Chains   []*Entry            `json:"-"` // indexed by ChainID, so it has the retired ones too
+	// Lost names, in order, the Nodes that the operator has declared lost. They have no clock to wait for (E1).
+	Lost []string `json:"lost,omitempty"`
 	// Cells is empty while the cluster is one cell, and below format 9.
 	Cells Cells `json:"cells,omitempty"`
 	// RoundTrips are those between the regions (M9).
