@@ -1,0 +1,13 @@
+# A later write passes one that got MOVED, if the slot's head leaves the node and comes back
+
+Scripts: `callers_k13_pipeline_passes_moved`. **Open.**
+
+- **Found by** independent testing of `07516e4a`, in its part `callers`.
+- **How it showed.** Promise (docs/pipelines.md): "On one connection, the commands of one slot take effect in the order in which
+  they were sent." Steps: a cluster client is connected to a slot's head. That node pauses, and comes back as a plain member. The
+  client sends SET k 1. The other members are restarted as planned, until the node is the head again. The rest of the pipeline,
+  SET k 2, arrives. The client reads both replies and, as every library does, sends on whatever got MOVED. Expected: k is 2.
+  Comes: the first write got MOVED and the second OK, so k ends as 1. --control leaves out the restarts.
+- **Cause.** By reading: `MOVED` is lifted as soon as the node can serve the slot again.
+- **Fix.** None has been tried yet.
+- **Test.** `test/known/callers_k13_pipeline_passes_moved.py`, which is expected to fail.

@@ -1,0 +1,13 @@
+# While the chain of slot 0 is down, FCALLs on a whole chain are refused, and a pipeline of them stalls its connection
+
+Scripts: `callers_k34_fcalls_stall_connection`. **Open.**
+
+- **Found by** independent testing of `07516e4a`, in its part `callers`.
+- **How it showed.** Promise (docs/promises.md): "Whole chains serve reads and writes", and other chains' replies are "up to 1.5 s
+  late". docs/commands.md: a node "waits at most 1.5 s for a chain that is in trouble". Steps: two chains on separate nodes. All
+  members of slot 0's chain are killed. A client pipelines 600 FCALLs of 500 bytes and a GET, all on the whole chain, at that
+  chain's head. Expected: every reply within 4 s. Comes: over 10 s. A prompt refusal of the FCALLs, which docs/scripts.md states,
+  counts as held. --control kills nothing.
+- **Cause.** By reading: Each call waits anew for the libraries. See [the first account](fcall-waits-add-up.md).
+- **Fix.** None has been tried yet.
+- **Test.** `test/known/callers_k34_fcalls_stall_connection.py`, which is expected to fail.

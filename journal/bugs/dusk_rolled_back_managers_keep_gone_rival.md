@@ -1,0 +1,12 @@
+# Managers rolled back during a C9 halt lift it, and cannot forget the node
+
+Scripts: `dusk_rolled_back_managers_keep_gone_rival`. **Open.**
+
+- **Found by** a new tester of the fixes to clocks and to a chain's end.
+- **How it showed.** A gone chain has a rival, and its heir is halted. The managers go back to 07516e4a. The alarm ends, and GET
+  gives the old value. After the remedy and `node lost`, `node forget` fails: "chain 1 still names node n1; see `picket status`".
+  The other history stays on disk.
+- **Cause.** By reading: 08ff573b stores `Rivals` on gone chains and on heirs, with no new format. The old planner clears the
+  heirs', and never reviews a gone chain's.
+- **Fix.** None has been tried yet.
+- **Test.** `test/known/dusk_rolled_back_managers_keep_gone_rival.py`, which is expected to fail.

@@ -1,0 +1,16 @@
+# With restart-from=most, a second power cut just after the first keeps every chain down, though four disks of five are back
+
+Scripts: `leases_second_power_cut_waits`. **Open.**
+
+- **Found by** independent testing of `07516e4a`, in its part `leases`.
+- **How it showed.** Promise: with `--restart-from most` "a chain waits for three disks of five, and then three leases for the
+  rest". The one stated exception is a disk whose "node was removed from the chain before a node that is still away"
+  (docs/deploy.md). Steps: five nodes, restart-from=most. All are killed, and all start. As soon as the managers have restarted
+  the chains, and so before those views open a lease later, all are killed again. Four start. None of them was ever removed from a
+  chain. Expected: reads and writes after about four seconds (as in --control, where the second cut comes 3 s later). Comes: C3
+  made every member join anew, so none counts as constant for C8, and the chains wait for the fifth node for good.
+- **Cause.** By reading: `recover` (internal/plan/recover.go) has every member join anew. Until that view opens, `fromTheFirst` in
+  `constantOffers` (mostdisks.go) is false for them all, though each was in the opened view too. So no disk counts. `Stays` seems
+  to record what is needed.
+- **Fix.** None has been tried yet.
+- **Test.** `test/known/leases_second_power_cut_waits.py`, which is expected to fail.

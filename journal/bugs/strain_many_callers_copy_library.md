@@ -1,0 +1,15 @@
+# Many callers of a function each hold a copy of its library
+
+Scripts: `strain_many_callers_copy_library`. **Open.**
+
+- **Found by** independent testing of `07516e4a`, in its part `strain`.
+- **How it showed.** Promise (docs/commands.md, Connections; docs/deploy.md): 10,000 clients; 680 MiB for all requests and
+  replies; a node takes its --cache and at most about 1 GB more. Steps: a library of 200 KB is loaded. Each of 1,000 clients sends
+  TXNs of ten FCALLs, one at a time, each of 500 bytes. Expected: the node, with a cache of 64 MiB, stays under 1.1 GB (the script
+  allows 1.5). What comes: each request grows to 2 MB once it has been read, and no budget covers that. 10,000 clients with a
+  larger library would take 40 GB. --control sends the same 2 MB from each client, as EVALs with their source. Those wait their
+  turn.
+- **Cause.** By reading: `conn.bind` (server/bind.go) makes a request of 500 bytes into one of 2 MB after the reader has decided
+  that it needs no claim. `WithSources` should do the same for `EVALSHA`; that was not run.
+- **Fix.** None has been tried yet.
+- **Test.** `test/known/strain_many_callers_copy_library.py`, which is expected to fail.

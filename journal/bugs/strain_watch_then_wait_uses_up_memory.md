@@ -1,0 +1,16 @@
+# Watched keys lie outside the budget
+
+Scripts: `strain_watch_then_wait_uses_up_memory`. **Open.**
+
+- **Found by** independent testing of `07516e4a`, in its part `strain`.
+- **How it showed.** Promise (docs/commands.md, Connections; docs/deploy.md): 680 MiB for all requests and replies, a client that
+  holds memory and does nothing is closed after 30 s, and a node takes its --cache and at most about 1 GB more. Steps: each of 500
+  clients sends a WATCH of 3,500 long keys, which is within the limits, and then waits in XREAD BLOCK 0. Expected: the node, with
+  a cache of 64 MiB, stays under 1.1 GB (the script allows 1.5), by making clients wait, closing or refusing them. What comes:
+  each waiter keeps its 4 MiB of watched keys outside every budget, for good. The node passes 1.5 GB; 10,000 would take 40. --idle
+  leaves the XREAD out. Watchers are then closed, but only about ten a second, and those in line keep their keys unclaimed too.
+  --control sends UNWATCH before the XREAD.
+- **Cause.** By reading: `RequestReader.Rest` (resp/request.go) ends the claims, though the session keeps its watches. And
+  `claimMemory` gives up the request's claim before it has the transaction's.
+- **Fix.** None has been tried yet.
+- **Test.** `test/known/strain_watch_then_wait_uses_up_memory.py`, which is expected to fail.
