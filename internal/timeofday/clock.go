@@ -65,6 +65,8 @@ type belief struct {
 type jump struct {
 	to        offset
 	at, until time.Duration
+	// byMajority says that most voters have shown it. Until then, the silent ones may return and outvote it.
+	byMajority bool
 }
 
 // needsOperator is true of a jump that would delete what has over an hour to run.
@@ -240,6 +242,7 @@ func (c *Clock) follow(v vote) {
 		b.jump = &jump{at: c.now, until: c.now + wait}
 	}
 	b.jump.to, b.jump.until = shown, max(b.jump.until, told)
+	b.jump.byMajority = b.jump.byMajority || v.near(shown) >= v.majority()
 	if c.now >= b.jump.until && !b.needsOperator() && v.carries(shown, c.quorum) {
 		c.belief = &belief{trusted: shown, since: b.jump.at}
 	}

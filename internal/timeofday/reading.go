@@ -27,6 +27,7 @@ type Reading struct {
 	objects     bool // see Clock.objects
 	trusted     offset
 	doubtUntil  time.Duration
+	endless     bool // no waiting ends the doubt
 	Memo        Memo
 	Status
 }
@@ -60,7 +61,8 @@ func (c *Clock) publish(v vote) {
 	} else {
 		r.isTrusted, r.trusted, r.latest, r.Error = true, b.trusted, b.trusted, c.own-b.trusted
 		if j := b.jump; j != nil {
-			r.Jump, r.NeedsOperator = j.to-b.trusted, b.needsOperator()
+			r.Jump, r.endless = j.to-b.trusted, b.needsOperator()
+			r.NeedsOperator = r.endless && j.byMajority
 			r.latest, r.span, r.doubtUntil = max(b.trusted, j.to), r.Jump.Abs(), j.until
 			if r.Jump < 0 {
 				r.bound = kv.Contested
@@ -107,7 +109,7 @@ func (r *Reading) Tell(now time.Duration) Word {
 	if r.isTrusted {
 		w.Trusted = now + r.trusted
 	}
-	if r.NeedsOperator {
+	if r.endless {
 		w.DoubtFor = tellAtLeast
 	} else if r.Jump != 0 {
 		w.DoubtFor = max(r.doubtUntil-now, 1) // A doubt outlasts its term while no majority carries the new time.

@@ -192,3 +192,21 @@ func TestAMachineThatIsDeclaredLostHasNoVote(t *testing.T) {
 	v.hear("a2 a3", 0)
 	v.expectRight(t)
 }
+
+func TestOnlyAMajoritysJumpAsksForTheOperator(t *testing.T) {
+	v := newVoter(5, 0, "a1 b1 c1 d1 e1")
+	v.hear("b1 c1 d1 e1", 0)
+	for range 80 {
+		v.pass(beat)
+		v.hear("b1 c1", 2*day)
+	}
+	if r := v.Read(); r.Jump == 0 || r.NeedsOperator {
+		t.Errorf("with two wrong clocks of five and two silent, it says %+v", r.Status)
+	}
+	v.hear("d1", 0)
+	v.expectRight(t)
+	v.hear("d1", 2*day)
+	if r := v.Read(); !r.NeedsOperator {
+		t.Errorf("with three wrong clocks, it says %+v", r.Status)
+	}
+}
