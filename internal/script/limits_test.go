@@ -115,6 +115,10 @@ func TestNoScriptRunsLongOrTakesMuchMemory(t *testing.T) {
 			source = "while true do pcall(function() " + body + " end) end"
 		}
 		var before, after runtime.MemStats
+		mostSteps := MaxSteps
+		if programs.find([]byte(source)) == nil {
+			mostSteps += stepsToCompile * len(source)
+		}
 		runtime.ReadMemStats(&before)
 		start, host := time.Now(), &stub{reply: ":1\r\n"}
 		reply := evaluate(host, source)
@@ -124,7 +128,7 @@ func TestNoScriptRunsLongOrTakesMuchMemory(t *testing.T) {
 		if !strings.HasPrefix(reply, "-ERR script") && !strings.HasPrefix(reply, "-ERR Error compiling") {
 			t.Errorf("%.100s: %.200q", name, reply)
 		}
-		if host.spent > MaxSteps+stepsToCompile*len(source) || allocated > mostAllocated {
+		if host.spent > mostSteps || allocated > mostAllocated {
 			t.Errorf("%.100s: took %d steps and %d MiB", name, host.spent, allocated>>20)
 		}
 	}

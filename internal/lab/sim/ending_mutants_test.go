@@ -8,6 +8,7 @@ var endingEdits = []edit{
 	{"C9 a gap halts the chains that have its slots", "plan/retired.go", "heir != c && heir.mayHaveTaken(contested)", "false"},
 	{"C9 empty disks end no chain", "plan/retired.go", "(t == nil || !t.Spent)", "t == nil"},
 	{"C9 a chain goes once its feed has run out", "plan/retired.go", "return m.says.Spent", "return false"},
+	{"C9 a chain stays until its feed has run out", "plan/retired.go", "return m.says.Spent", "return true"},
 	{"C9 keep a diverged copy of a chain that has gone", "chain/dissolve.go", "case r.diverged() || !m.HeirsAreWhole(r.chain):", "case !m.HeirsAreWhole(r.chain):"},
 	{"C9 set aside a copy in doubt", "chain/dissolve.go", "case r.inDoubt():", "case false:"},
 	{"C9 set aside the other history of slots that have moved", "chain/dissolve.go", "r.hasStrandedKeys() && !r.isBusy()", "false"},
