@@ -224,3 +224,23 @@ Each reader had written none of what they judged.
 | `FUNCTION` and `FCALL` are no longer unknown commands | None looks weaker, but only the author's list was read |
 | The follower's test rig | Not read by another. Its author changed no assertion |
 | `bench/regions calm`, which is new, failed its first run on a new cluster's own evening out, and then ignored the views of its first 15 idle seconds | As strict under load, but weaker before it. It now excuses only evening out, as that reader advised. Another reader confirmed that, but for the instant between its two counts |
+
+## With the fixes after 07516e4a
+
+Each was judged by a tester who had not written it. No fault test's limit, timing, workload or seed changed.
+
+| Check | Verdict |
+|---|---|
+| Expected errors in `limits_test`, `payees_test`, `functions_test`, `progress_test`, `tenants_test` and `ids_release_test` | As strict. Only the words changed |
+| `TestScripts` in `server` | Stricter: a paid repeat after `SCRIPT FLUSH` must get its reply |
+| `TestSecurity`, `hello_test`, `shop_test`, the client's mock node, the clocks' tests and the chain's harness | As strict. Only their set-up changed |
+| The import's tests | As strict, and one stricter. The row "there and back" moved to a test on a real Redis |
+| `TestOldBackupsAreExportedAndTheLinesImported` trims its lines | As strict on their content |
+| The tests of earlier releases | As strict for formats 5 to 8, and they now cover 9 |
+| `TestACallerCannotPassAnActionOffAsAScrub` | As strict, with one more action |
+| Two mutants of E1 patch the new code, and one was deleted | As strict. The deleted one repeated another |
+| The script `movein_second_redis_deletes_the_first` | The script is wrong. Its first import is from an idle master whose replica was promoted, which must not be called safe. With `--unused-replica earlier` it fails on `07516e4a` and holds now. `TestARedisThatWasSplitOffDeletesNothing` replaces it, and is a little stricter |
+| The hostile scripts' bound on steps in `script` | Found looser twice. Compiling no longer counts as steps, which first left it [unbounded](bugs/elder_compiling_holds_chain.md). The test now allows just its work, and only on a cold cache, as the second reader asked |
+| The simulator's `noteIssued` and `checkTakeover`, which met a chain's last view for the first time | Found looser twice. They now fail unless that view has no members, its chain has retired, and its feed has run out, as the second reader asked. A mutant guards the last |
+| The simulator's `checkMovesEnd` | Found looser, and then as strict: it excuses a split that was called off only after the story's new rebuild |
+| `test/known/run` | Stricter: a missing program or module fails it. A script whose staging times out still does not |

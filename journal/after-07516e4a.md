@@ -1,0 +1,89 @@
+# Testing 07516e4a, and its fixes
+
+Independent testing of `07516e4a` left 148 failing cases. This page records what was done about them: who tried to break what,
+what the fixes cost, and what nobody has tried. Each bug has [its own file](bugs), and the README lists the open ones.
+All testers and fixers were models. Most causes come from reading the code.
+
+## 9 January 2027
+
+### No new format
+
+We expected to need format 10, and had it ready. No fix did: the new facts fit in JSON fields that `07516e4a` ignores, and in
+marks of a receipt that it takes for an owner whom nobody has. So a cluster can still roll back. The price is that managers of that
+release drop the new fields, and its nodes do not heed them. Three open bugs come of that
+([1](bugs/dusk_old_node_drops_history_yet_halts.md), [2](bugs/dusk_rolled_back_managers_keep_gone_rival.md),
+[3](bugs/atlas_merge_back_still_reopens_old_rows.md)), and a level that shuts the older program out would narrow them.
+
+### New testers of the release
+
+| Part | New bugs | What held |
+|---|---|---|
+| The core (`ledger_`) | 5, all hangs | 17 recorded runs with 4,644,025 requests and 225 faults lost no write, and had no stale read or double purchase. The checker caught 5 of 5 planted faults. One run failed (seed 1104), on the known gap in a `SCAN` across a rebuild, and was not run again. The record had no wrong clocks, restores, users, imports, stock clients or upgrades |
+| Clients (`apps_`) | 9 | 207,000 commits, 41,000 transfers and 837,000 feed entries through 82 faults. 7,874 random transactions agreed with Valkey. No fault was planted for that checker |
+| The operator's tools (`tools_`) | 8 | Two runs of 150 s under faults; 40 cuts, 8 backups and both restores were exact. No fault was planted there either |
+
+### Testers of the fixes
+
+Six more testers each read a group of fixes, and tried it on real processes. **They found 34 bugs, and the fixes had caused about two thirds of them.**
+Every fix had passed its own test and its script. What broke was mostly a cluster of two releases, a state that the old bug
+had left behind, or a use that the new guard took for a fault.
+
+| Fixes | Found | The worst |
+|---|---|---|
+| Import and export (`carry_`) | 8 | A promoted replica that lacked the last second's writes still deleted them |
+| Old commands, the feed, scripts and examples (`elder_`) | 5 | With compiling taken out of the steps, nothing bounded it |
+| Repeats and rights (`again_`) | 4 | A new node and an old head half applied an oversized `EXEC` |
+| Clocks, and a chain's end (`dusk_`) | 6 | A minority of slow clocks set deadlines that the majority then enforced |
+| Rebuilds and status (`atlas_`) | 7 | The rebuild that was to mend a spoilt cluster deleted half of its keys |
+| Restores and archives (`vault_`) | 4 | A feed that had been unreadable became readable, in the wrong order |
+
+**No new tester has tried the mends of those finds** (`e20e9245` to `6667c9c9`), nor the mend of
+[a seed that CI found](bugs/sim_minority_jump_asks_for_operator.md). They come first
+for the next testers, the rebuild's and the clocks' above all. Nor did any tester try these:
+
+- the archive through a long outage, its pruning, and leftovers that cannot be deleted;
+- the fixes for ioredis's aborted `MULTI`, for go-redis's repeated pipeline, and for the Go client's reading of scripts' errors, beyond their scripts;
+- `Reply.Fields`, `Line.Pairs`, `buy.py`, `buy.ts`, and a feed of over 16,384 chains.
+
+### The scripts
+
+| Cases | Code | Result |
+|---|---|---|
+| 159 of bugs that were mended before | `e20e9245` | All hold |
+| 78 of the bugs that are now fixed, but for the import's | `39a5106b` | All hold |
+| 26 of the import | before `1a867547`, with the same importer | 24 hold. One is [open](bugs/movein_k14_safe_beside_idle_writer.md), and one is [wrong](changed-checks.md#with-the-fixes-after-07516e4a) |
+| The open bugs, in `test/known` | | `strain_k30_split_never_catches_up`, `strain_export_made_whole_in_memory` and `strain_k69_unions_outside_budget` held once on two crowded cores, with their causes still there |
+
+The first run of CI on these fixes failed on one seed of the simulator, and was stopped after seven minutes to mend that.
+
+### What the fixes cost
+
+`RATE=300000 PLAYERS=20000 WARMUP=3s FOR=12s bench/measure few-players`, on a quiet machine of 32 cores, the two builds in turn.
+Every run kept the latency limits, failed no request, and had a correct ledger.
+
+| Build | Operations for each CPU second | Median | Read p99, ms | Write p99, ms |
+|---|---|---|---|---|
+| `07516e4a` | 52,536, 60,235, 60,828, 60,984 | 60,532 | 3.4 to 4.8 | 15.6 to 17.6 |
+| `39a5106b` | 55,266, 56,755, 62,022, 60,426 | 58,591 | 3.5 to 4.3 | 15.8 to 17.4 |
+
+The median is 3% lower, which is within the release's own range. Not timed: a TXN with a script, which is now hashed twice and has
+16 more bytes of receipt; a node's start, which reads each chain's tenure; and `import --follow`, which syncs a small file for each batch.
+The costs in availability are in the changelog, and in each bug's file.
+
+### Leads that nobody has tried
+
+- **Moves.** A cut between two heads may stall a move between their chains. Slow disks may keep a move from ever ending. A disk may
+  return amid a move. Forked managers may order different moves at one epoch.
+- **A chain's end.** `cluster.found` keeps listing a dropped chain, which may make a halt stick. Each restart of a diverged node writes
+  another whole copy to `aside/`. A gone chain's copy is dropped on the map's word alone. `restore --tag` still skips gone chains.
+- **Transfers.** 64 deliveries to one damaged key may block all others between two chains.
+- **Repeats.** `spendAtHome` writes, so a full disk may deny a repeat its reply. `spendAgain` may move a receipt to which a pointer
+  leads. A TXN of two tags may get `IDERASED refused` though the other tag's use was applied. `LoadFunctions` now writes even if the
+  source is unchanged, and so may fail on a full disk.
+- **Logins.** Seen once: an `AUTH` of over 4 MiB is refused, and the connection keeps its user.
+- **The feed.** Two `OLDEST` cursors may wait for each other if one feed has aged just to a merge. `XFollow` from `$` may miss lines.
+  `picket feed` may mangle an outcome that is not UTF-8.
+- **Restores.** One that lowers the count of erasures may let `--tag` bring a player back. `--to` may choose an older cut after the
+  archive's clock steps back. Restore and export of a backup of no one instant exit with 0. An old archive's `recent/` may cross a split.
+- **Import.** An empty file, or an export that has lost its beginning, loads with exit code 0. An old RDB that differs only by deleted
+  keys brings those back. Replicas of replicas, `FAILOVER TAKEOVER` and renamed commands were not tried by a tester.
