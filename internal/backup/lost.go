@@ -537,6 +537,7 @@ func (l *loss) lacksSlots() (bool, error) {
 	lacks := !archived.has(needed.First) || !archived.has(needed.Last)
 	for _, move := range l.cluster.status.Load().Moves {
 		switch {
+		case !move.Ordered: // It has touched neither chain, and waits until both are whole.
 		case lacks && (move.To == l.chain || move.From == l.chain):
 			return false, fmt.Errorf("slots %d-%d were moving from chain %d to chain %d; restore the other chain if that is lost too, "+
 				"and run this again once `picket status` shows no such move", move.Slots[0], move.Slots[1], move.From, move.To)

@@ -194,6 +194,7 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	if !s.Last || !s.AfterLoss {
 		return effects, nil
 	}
+	effects = append(effects, kv.NoteRestoredEpoch(turn.Restart.Epoch)...)
 	if now := outvoted(turn.Time.Time(), s.Clocks); now.After(command.Horizon(state)) {
 		// Nobody knows which UUIDv7s were spent in the chain's last moments, so all earlier ones are refused (W6).
 		effects = append(effects, command.RaiseHorizon(now)...)

@@ -59,6 +59,7 @@ import (
 //	'c' 'u'                       (empty)               never stored: its removal marks a refund that leaves no receipt
 //	'c' 'w'                       (empty)               the lost chains for which a restored one stays sealed (B4)
 //	'c' 'r'                       (empty)               how far a restore has got: a kv.Restoration
+//	'c' 'R'                       (empty)               the epoch(8) at which the chain was last restored after a loss
 //
 // A route is the home chain(2), and then the district(2) unless that has this chain's number: see route.go.
 //
