@@ -145,6 +145,10 @@ type ChainStatus struct {
 	Writable bool         `json:"writable"`
 	// Retired says that it has given its slots away, and only serves its feed.
 	Retired bool `json:"retired,omitempty"`
+	// MoveNeedsRoomOn names a node whose disk cannot take the slots that are to leave this chain.
+	MoveNeedsRoomOn string `json:"move_needs_room_on,omitempty"`
+	// MoveUnreadable says that a move from this chain waits at a row that cannot be read.
+	MoveUnreadable bool `json:"move_unreadable,omitempty"`
 	// FormerHeads are the other nodes whose SCAN still covers it.
 	FormerHeads []string `json:"former_heads,omitempty"`
 	// Health is a plan.Health, and Problem says in a few words why it is not "whole".
@@ -184,7 +188,7 @@ type MoveStatus struct {
 	From  view.ChainID `json:"from"`
 	To    view.ChainID `json:"to"`
 	Slots [2]view.Slot `json:"slots"`
-	// Ordered is false while a split waits for both chains to be whole.
+	// Ordered is false while a split waits for both chains to be whole, or for room.
 	Ordered bool `json:"ordered"`
 	view.Progress
 }

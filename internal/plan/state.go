@@ -84,6 +84,8 @@ type Chain struct {
 
 	// WrittenOff lists the nodes that have been declared lost since this retired chain last had a log (C9).
 	WrittenOff []string `json:"written_off,omitempty"`
+	// Shortage is set while slots cannot leave this chain for lack of room (S10).
+	Shortage Shortage `json:"shortage,omitzero"`
 
 	// Forked is the view of a rebuild that found two lines of managers. Both may have used the numbers below it (M5).
 	Forked view.Number `json:"forked,omitempty"`
@@ -103,6 +105,16 @@ type Chain struct {
 	Grown time.Time `json:"grown,omitzero"`
 	// History holds the last few views, oldest first.
 	History []Event `json:"history,omitempty"`
+}
+
+// Shortage is what the managers know of a move that does not fit its target's disks.
+type Shortage struct {
+	// Node is the member of the target that lacks the room. It is empty while a further try is under way.
+	Node string `json:"node,omitempty"`
+	// Tries counts the copies that have been called off. The last ended At, and the longest had Copied so many bytes.
+	Tries  int       `json:"tries,omitempty"`
+	At     time.Time `json:"at,omitzero"`
+	Copied int64     `json:"copied,omitempty"`
 }
 
 // Former is a node that was last named in view Until. It was in every view from Since to that one, unless Since is 0, for not known.

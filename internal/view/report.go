@@ -22,6 +22,8 @@ type NodeReport struct {
 	Leaving bool `json:"leaving,omitempty"`
 	// Ended are the incarnations of the last process that stopped in order on this folder, if that was on another machine (I9).
 	Ended []Incarnation `json:"ended,omitempty"`
+	// Restored says that the node's folder is a copy, which may be old, and that the node has yet to rejoin its chains from it (C5).
+	Restored bool `json:"restored,omitempty"`
 	// Busy says that the process is so short of CPU that its timers run late.
 	Busy bool `json:"busy,omitempty"`
 	// Scanning says that it has just served a page of SCAN, so that the chains' former heads are still needed.
@@ -102,6 +104,8 @@ type Report struct {
 	// Moved is how many bytes of a move this head has copied, in MovingFor.
 	Moved     int64         `json:"moved,omitempty"`
 	MovingFor time.Duration `json:"moving_for,omitempty"`
+	// MoveUnreadable says that this head of a source cannot read the next rows of the move, which waits for them (S2).
+	MoveUnreadable bool `json:"move_unreadable,omitempty"`
 	// Spent says that the chain is retired, and that its last change has left this replica's feed.
 	// An empty replica says it once any feed that its node may have had would have run out (C9).
 	Spent bool `json:"spent,omitempty"`
