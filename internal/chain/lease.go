@@ -30,6 +30,7 @@ const (
 type leases struct {
 	beats            uint64 // the last of the node's beats that this replica took part in
 	loggedByLastBeat view.Seq
+	stall            stall
 
 	leaseEnds Time // L2
 	anySilent bool // set by noteSilence
@@ -114,6 +115,7 @@ func (r *Replica) renewLease() {
 	r.withdrawPromises(r.seemsStuck)
 	r.askForPromises()
 	r.askArbiters()
+	r.watchCommits()
 	r.loggedByLastBeat = r.log.last().Seq
 }
 
@@ -162,6 +164,9 @@ func (r *Replica) onAsk(from string, sender *mate, m *Message) {
 	if m.TimeOfDay != 0 { // A sole member asks nobody, so it hears no other clock than its learners'.
 		r.clock.Overhear(from, m.TimeOfDay, r.now)
 	}
+	if fromLearner := sender == nil && m.View == r.view.Number && m.Lease != 0; fromLearner && r.pairs.hear(from) {
+		return // It must not join while entries would not reach it (M10).
+	}
 	grant := answerTo(m, r.host, r.clock.Read().Tell(r.now))
 	grant.Cold = !r.host.Warm()
 	if sender != nil {
@@ -200,11 +205,18 @@ func (r *Replica) startupEnds() Time {
 // lessDrift returns how long this clock may take for what another measures as the given time, at the least.
 func lessDrift(promised Time) Time { return promised - promised/marginDivisor }
 
+// inTime reports whether a grant's promise lasts until the next one comes. A mate whose answers are all later keeps the chain from holding a lease.
+func inTime(grant *Message, now Time) bool {
+	return now-grant.Asked <= lessDrift(grant.Lease)-grant.Lease/beatsPerLease
+}
+
 func (r *Replica) onGrant(sender *mate, m *Message) {
-	sender.answered, sender.heard, sender.slowDisk = max(sender.answered, m.ID), true, m.SlowDisk
+	if jammed := r.pairs.hear(sender.Node); !jammed && inTime(m, r.now) { // M10
+		sender.answered, sender.heard = max(sender.answered, m.ID), true
+	}
 	sender.refused, sender.nearlyFull, sender.exhausted = false, m.NearlyFull, m.Exhausted
-	sender.cold = m.Cold
-	sender.measure(r.now - m.Asked)
+	sender.cold, sender.slowDisk = m.Cold, m.SlowDisk
+	sender.measure(m, r.now)
 	if r.anySilent {
 		r.noteSilence()
 	}

@@ -26,7 +26,7 @@ const (
 	Majority                    // ID
 	Fetch                       // from a learner (C1): Last, Matched, MaxBytes
 	Feed                        // Entries, Last, Matched, Commit, TooFar; ID counts the bytes that the sender has applied
-	PairAsk                     // for all standing promises (L9): ID, Asked, Lease; From is the process
+	PairAsk                     // for all standing promises (L9): ID, Asked, Lease; From is the process; with no Lease, a probe (M10)
 	PairGrant                   // as a Grant, without Promised, Cold and Commit
 	Withdraw                    // Chain's promise no longer stands (L10): ID is the term that ends, and Term the next
 )

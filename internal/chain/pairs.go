@@ -33,6 +33,7 @@ type Pairs struct {
 	lastTerm uint64
 	askers   []*asker
 	givers   []*giver
+	probed   []probedLink
 }
 
 // PairHost is what Pairs needs of a node. Host says what each method does.
@@ -118,6 +119,7 @@ func (p *Pairs) beat(now Time) (beats uint64, next Time) {
 			g.awaited = true
 			p.host.Send(g.node, Message{Kind: PairAsk, From: p.process, ID: p.beats, Asked: p.now, Lease: p.lease})
 		}
+		p.sendProbes()
 	}
 	return p.beats, min((p.period+1)*every, p.now+quietTickEvery)
 }
@@ -138,6 +140,9 @@ func (p *Pairs) Receive(now Time, from string, m *Message) (news bool) {
 		return false
 	}
 	switch g := p.giver(from); {
+	case m.Kind == PairGrant && m.Lease == 0 && m.To == p.process:
+		p.onProbePassed(from)
+		return false
 	case g == nil || m.To != p.process: // An earlier process may have had another clock.
 		return false
 	case m.Kind == Withdraw:
@@ -279,7 +284,7 @@ func (p *Pairs) onWithdraw(g *giver, m *Message) (news bool) {
 }
 
 func (p *Pairs) onGrant(g *giver, m *Message) (news bool) {
-	if m.ID <= g.answered {
+	if m.ID <= g.measuredIn {
 		return false
 	}
 	if m.Term != g.term { // L11
@@ -291,11 +296,14 @@ func (p *Pairs) onGrant(g *giver, m *Message) (news bool) {
 	disk, nextAsk := diskState{m.SlowDisk, m.NearlyFull, m.Exhausted}, p.now+p.lease/beatsPerLease
 	lapsed := g.until <= p.now
 	news = g.missed || lapsed || disk != g.disk
-	g.answered, g.disk, g.awaited, g.missed = m.ID, disk, false, false
+	g.disk = disk
+	if jammed := p.hearLocked(g.node); !jammed && inTime(m, p.now) { // M10
+		g.answered, g.awaited, g.missed = m.ID, false, false
+	}
 	if until := promiseEnds(m.Asked, m.Lease); !lapsed || until >= nextAsk { // A later promise would only make leases flicker (L2).
 		g.until = max(g.until, until)
 	}
-	g.measure(p.now - m.Asked)
+	g.measure(m, p.now)
 	p.clock.Hear(g.node, m.word(), m.Asked, p.now)
 	if news {
 		p.wakeHolders(g)

@@ -79,7 +79,7 @@ func (m *Mesh) SetFormat(level format.Level) { m.packed.Store(level >= format.Ni
 type links struct{ leases, rest *link }
 
 func isLease(m *chain.Message) bool {
-	return m.Kind == chain.Ask || m.Kind == chain.Grant || m.IsForPair()
+	return m.Kind == chain.Ask || m.Kind == chain.Grant || m.IsForPair() && !m.IsProbe()
 }
 
 // Send queues a message until the next Flush. It never blocks.

@@ -8,7 +8,8 @@ import (
 // network loses, delays, repeats and reorders. It has no connections, so it does
 // all that TCP can do when links break and are dialled again, and more.
 type network struct {
-	cuts []*cut
+	cuts   []*cut
+	jammed *node // if set, its links pass only small messages
 	// The chances, for each message, while the network is flaky.
 	loss, repeat, straggle float64
 }

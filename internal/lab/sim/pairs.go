@@ -18,6 +18,9 @@ func (h pairHost) Send(name string, m chain.Message) {
 	if r := to.replica(m.Chain); m.Kind == chain.Withdraw && r != nil {
 		h.reachIf(r.place() >= 0 && !h.replica(m.Chain).logic.View().Names(name), Withdrawn)
 	}
+	if !h.passes(h.node, to, &m) {
+		return
+	}
 	h.transmit(h.node, to, func() {
 		if h.options.Verbose {
 			h.tracef("    %v <- %v: %s chain=%d term=%d", to, h.node, describe(&m), m.Chain, m.Term)

@@ -13,6 +13,9 @@ var regionNames = []string{"east", "north", "west"}
 type geography struct {
 	trips    view.RoundTrips
 	leaderIn string
+	// The round trips to the slow region, if there is one, take slowTrip. The managers commit without it.
+	slow     string
+	slowTrip time.Duration
 }
 
 func (g *geography) regionOf(machine int) string {
@@ -31,6 +34,9 @@ func (g *geography) oneWay(from, to *node) time.Duration {
 		return n.info.Region
 	}
 	trip, _ := g.trips.Between(where(from), where(to))
+	if trip > 0 && (where(from) == g.slow || where(to) == g.slow) {
+		trip = g.slowTrip
+	}
 	return trip / 2
 }
 
@@ -68,6 +74,10 @@ func (w *world) spanningRegions() {
 	w.endFaults()
 	w.checkMending()
 	w.checkResumption()
+	if w.shape.settings.Replicas >= len(regionNames) && w.shape.machines >= len(regionNames) {
+		w.checkSettling()
+		oneOf(w, w.slowRegion, w.jamNode)()
+	}
 }
 
 // loseRegion cuts a region off or kills it, until the faults end.

@@ -77,6 +77,9 @@ func (r *replica) Send(name string, m chain.Message) {
 	r.reachIf(m.Kind == chain.Answer, TailAnswered)
 	r.reachIf(m.Still > 0, TailStoodStill)
 	r.reachIf(m.Kind == chain.Majority, MajorityRelayed)
+	if !r.passes(r.node, to, &m) {
+		return
+	}
 	r.transmit(r.node, to, func() {
 		if receiver := to.replica(sent.Chain); receiver != nil {
 			receiver.receive(r.info.Name, &sent)
