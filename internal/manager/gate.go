@@ -41,6 +41,7 @@ type gate struct {
 	snapshotEnd atomic.Pointer[notes.LogPosition]
 	preVotes    sync.Map // the newest request to each manager
 	candidacy   candidacy
+	stalemate   stalemate
 
 	closing sync.RWMutex
 	closed  bool
@@ -58,6 +59,7 @@ func newGate(ctx context.Context, m *manager, listener net.Listener, floor notes
 		Logger:  logger,
 	})
 	go g.receive()
+	go g.watchCommits()
 	return g
 }
 
@@ -100,6 +102,9 @@ func isHeartbeat(r *raft.AppendEntriesRequest) bool {
 
 // exchange makes one call. Entries and requests for votes travel beside their note, and Raft gets the answer once both are through.
 func (g *gate) exchange(request any, call func() error) error {
+	if g.stalemate.standsAside() {
+		return errStandsAside
+	}
 	note, step := g.noteFor(request), notes.Speak
 	switch request.(type) {
 	case *raft.AppendEntriesRequest:
@@ -248,6 +253,7 @@ func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *r
 		err := send(id, to, request, reply)
 		if err == nil && reply.Term == request.Term {
 			g.manager.majority.followed(id, request.Term, ticket)
+			g.stalemate.answered(id)
 		}
 		return err
 	})
