@@ -36,6 +36,7 @@ func Main(name, description string, commands any, options ...kong.Option) {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}))...)
 	parsed.FatalIfErrorf(refuseStrayCharacters(parsed))
 	err := parsed.Run()
+	processLog.flush()
 	if code, ok := errors.AsType[ExitCode](err); ok {
 		os.Exit(int(code))
 	}
