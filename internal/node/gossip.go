@@ -23,6 +23,8 @@ const (
 	viewsPerTurn = 16
 	// It also sits one out for so many nodes of the cluster, since each ask takes a new connection.
 	nodesPerTurn = 500
+	// One ask in so many is for a newer map too. Only that has the addresses of nodes that have moved or joined.
+	asksPerMap = 8
 )
 
 // gossip is V3 between nodes that share no chain. A leader that loses its majority may have told
@@ -31,6 +33,7 @@ const (
 func (n *node) gossip(ctx context.Context) {
 	var unasked []string
 	var resting atomic.Int64
+	var asks int
 	for n.session.AwaitNoLeader(ctx) && wait.Sleep(ctx, gossipEvery) {
 		c := n.cluster.Load()
 		if c == nil || n.session.HasLeader() || resting.Add(-1) >= 0 {
@@ -43,9 +46,11 @@ func (n *node) gossip(ctx context.Context) {
 		if len(unasked) > 0 {
 			from := unasked[0]
 			unasked = unasked[1:]
+			asks++
+			mapDue := asks%asksPerMap == 0 && !n.isDeafTo(c, from)
 			n.background(func() {
 				got := n.fetchViews(ctx, c, from)
-				if c.routesToGone() {
+				if mapDue || c.routesToGone() {
 					n.fetchMap(ctx, c, from)
 				}
 				if nodes := len(c.latest.Load().Nodes); nodes > fewNodes {
@@ -71,6 +76,16 @@ func (n *node) fetchViews(ctx context.Context, c *cluster, from string) int {
 	}
 	n.flush()
 	return len(newer)
+}
+
+// isDeafTo reports whether a test has this node lose any of what a map from that one would say.
+func (n *node) isDeafTo(c *cluster, from string) bool {
+	for id := 0; n.Deaf != nil && id < len(c.latest.Load().Chains); id++ {
+		if n.Deaf(from, view.ChainID(id)) {
+			return true
+		}
+	}
+	return false
 }
 
 // routesToGone reports whether the map gives slots to a chain that has since lost its last member. While it had

@@ -96,6 +96,8 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 	case transport.Forward:
 		n.server.ServeForwarded(conn)
 		return nil
+	case transport.Relay:
+		return n.serveRelay(conn)
 	}
 	return fmt.Errorf("%s asked for %q, which this release does not know", from, purpose)
 }

@@ -75,6 +75,7 @@ type outbox struct {
 func NewCourier(name string, node backend.Backend, logger *slog.Logger) *Courier {
 	n := &backend.Node{Backend: node, Name: name, Started: time.Now()}
 	links := forward.NewLinks(n, logger)
+	links.Relayer, _ = node.(forward.Relayer)
 	return &Courier{
 		node: n, links: links, send: forward.Router{Links: links, View: n.View}.Write, logger: logger,
 		wake: wait.NewSignal(), due: map[view.ChainID]bool{}, stirred: map[view.ChainID]bool{}, outboxes: map[view.ChainID]*outbox{},

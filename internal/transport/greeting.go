@@ -17,6 +17,7 @@ const (
 	Snapshot Purpose = 's' // a request for a copy of a chain
 	Supply   Purpose = 'd' // a request for what damage has taken (D2)
 	Forward  Purpose = 'f' // clients' requests that reached the wrong node
+	Relay    Purpose = 'y' // a Forward connection to a third node, which the caller cannot reach
 	Witness  Purpose = 'w' // a manager's notes (M3)
 	Arbiter  Purpose = 'a' // asks for promises, and bars (L6)
 	Views    Purpose = 'v' // a request for the views that are newer than the caller's (V3)

@@ -71,16 +71,26 @@ type Cluster interface {
 	Heed(reply []byte)
 }
 
+// Relayer reaches a node by way of another.
+type Relayer interface {
+	DialRelayed(ctx context.Context, via, node string) (net.Conn, error)
+}
+
 // Key says which requests share a link. Reads stay apart from
 // writes, so that a large reply to one does not delay the other.
 type Key struct {
 	Node     string
 	Protocol command.Protocol
 	Writes   bool
+	// Via, if set, is the node that relays the link.
+	Via string
 }
 
 // Links is a node's connections for forwarding, which all its clients share.
 type Links struct {
+	// Relayer, if set before the first use, lets a key have a Via.
+	Relayer Relayer
+
 	cluster Cluster
 	logger  *slog.Logger
 	ctx     context.Context
@@ -131,7 +141,7 @@ func (ls *Links) Answers(key Key) bool {
 func (ls *Links) run(l *Link) {
 	ctx, cancel := context.WithTimeout(ls.ctx, ls.cluster.Timing().Dial(dialTimeout))
 	greetBy, _ := ctx.Deadline()
-	socket, err := ls.cluster.DialForward(ctx, l.Node)
+	socket, err := ls.dial(ctx, l.Key)
 	cancel()
 	if err == nil {
 		err = l.carry(ls.ctx, socket, greetBy)
@@ -144,6 +154,13 @@ func (ls *Links) run(l *Link) {
 	delete(ls.open, l.Key)
 	ls.mu.Unlock()
 	l.failAll()
+}
+
+func (ls *Links) dial(ctx context.Context, key Key) (net.Conn, error) {
+	if key.Via != "" {
+		return ls.Relayer.DialRelayed(ctx, key.Via, key.Node)
+	}
+	return ls.cluster.DialForward(ctx, key.Node)
 }
 
 // Close fails the calls that are under way.
@@ -321,7 +338,9 @@ func (l *Link) readReplies(replies *resp.ReplyReader) error {
 			return err
 		}
 		if number == 0 {
-			l.links.silent.Delete(l.Node)
+			if l.Via == "" {
+				l.links.silent.Delete(l.Node)
+			}
 			l.notePatience(value)
 		} else if !l.deliver(uint64(max(number, -number)), number < 0, value) {
 			return errors.New("a reply to no request")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/resp"
@@ -21,9 +22,30 @@ type Router struct {
 // members only while the write has certainly had no effect, so repeating it is up to the caller.
 //
 // This node's view may be stale for as long as the managers are down. The members know better (V3), and name their head.
+// If the links have a Relayer, a member also relays to a head that this node cannot reach. No failover would mend that link.
 func (r Router) Write(ctx context.Context, id view.ChainID, words [][]byte) ([]byte, error) {
-	for untried := r.View(id).Nodes(); len(untried) > 0; untried = untried[1:] {
-		reply, err := r.Ask(ctx, untried[0], words)
+	untried, unreached := r.View(id).Nodes(), []string(nil)
+	if r.Links.Relayer != nil && len(untried) > 1 && !r.Links.Answers(OwnKey(untried[0])) {
+		untried, unreached = append(untried[1:], untried[0]), []string{untried[0]} // Each try of a cut link costs a dial's time-out.
+	}
+	direct := func(node string) ([]byte, error) {
+		reply, err := r.send(ctx, OwnKey(node), words)
+		if r.Links.Relayer != nil && errors.Is(err, ErrUnreachable) {
+			unreached = append(unreached, node)
+		}
+		return reply, err
+	}
+	for _, member := range untried {
+		reply, err := direct(member)
+		if head, moved := errors.AsType[Moved](err); moved {
+			key := OwnKey(string(head))
+			if !slices.Contains(unreached, key.Node) {
+				reply, err = direct(key.Node)
+			}
+			if key.Via = member; slices.Contains(unreached, key.Node) {
+				reply, err = r.send(ctx, key, words)
+			}
+		}
 		if _, moved := errors.AsType[Moved](err); !moved && !errors.Is(err, ErrUnreachable) {
 			return reply, err
 		}
@@ -33,9 +55,9 @@ func (r Router) Write(ctx context.Context, id view.ChainID, words [][]byte) ([]b
 
 // Ask sends a request to one node, and on to the head if that node names it. The reply must fit in one piece.
 func (r Router) Ask(ctx context.Context, node string, words [][]byte) ([]byte, error) {
-	reply, err := r.send(ctx, node, words)
+	reply, err := r.send(ctx, OwnKey(node), words)
 	if head, moved := errors.AsType[Moved](err); moved {
-		return r.send(ctx, string(head), words)
+		return r.send(ctx, OwnKey(string(head)), words)
 	}
 	return reply, err
 }
@@ -43,9 +65,9 @@ func (r Router) Ask(ctx context.Context, node string, words [][]byte) ([]byte, e
 // OwnKey is that of a Router's link to a node.
 func OwnKey(node string) Key { return Key{Node: node, Protocol: command.RESP2, Writes: true} }
 
-func (r Router) send(ctx context.Context, node string, words [][]byte) ([]byte, error) {
+func (r Router) send(ctx context.Context, key Key, words [][]byte) ([]byte, error) {
 	call := &ownWrite{words: words, done: make(chan error, 1)}
-	r.Links.Get(OwnKey(node)).Send(call, false)
+	r.Links.Get(key).Send(call, false)
 	select {
 	case err := <-call.done:
 		return call.reply, err

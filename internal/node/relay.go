@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"io"
+	"net"
+
+	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/server/forward"
+	"github.com/tallow-arcade/picket/internal/transport"
+)
+
+var _ forward.Relayer = (*node)(nil)
+
+// DialRelayed is DialForward by way of another node.
+func (n *node) DialRelayed(ctx context.Context, via, node string) (net.Conn, error) {
+	conn, err := n.cluster.Load().mesh.Dial(transport.AllowingBackpressure(ctx), via, transport.Relay)
+	if err != nil {
+		return nil, err
+	}
+	if err := peer.WriteJSON(conn, node); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// serveRelay is the other side of DialRelayed. It passes bytes until either end hangs up, and leaves every failure to the caller.
+func (n *node) serveRelay(near net.Conn) error {
+	var node string
+	if err := peer.ReadJSON(near, &node); err != nil {
+		return err
+	}
+	if far, err := n.DialForward(n.ctx, node); err == nil {
+		defer far.Close()
+		defer context.AfterFunc(n.ctx, func() { far.Close() })()
+		n.background(func() {
+			io.Copy(far, near)
+			far.Close()
+		})
+		io.Copy(near, far)
+	}
+	return nil
+}
