@@ -74,11 +74,18 @@ func opened(s *control.Status) bool {
 	})
 }
 
+// tripsSettle is how long the measured round trips may be too high. The first answers on a link also waited for its connection.
+const tripsSettle = 5 * time.Second
+
 func awaitChains(ctx context.Context, client *control.Client) error {
 	printWaiting("the chains are opening")
+	leaseFitAt := time.Now()
 	status, err := client.Await(ctx, func(s *control.Status) bool {
-		_, short := s.ShortLease()
-		return opened(s) || s.Alarm || short
+		if _, short := s.ShortLease(); short {
+			return s.Alarm || time.Since(leaseFitAt) > tripsSettle
+		}
+		leaseFitAt = time.Now()
+		return opened(s) || s.Alarm
 	})
 	if err == nil {
 		if problem, short := status.ShortLease(); short {

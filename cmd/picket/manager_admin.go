@@ -31,7 +31,11 @@ func (c *managerReplaceCommand) Help() string {
 }
 
 func (c *managerReplaceCommand) Run(ctx context.Context) error {
+	var cluster string
 	err := c.withClient(ctx, leaderPatience, func(ctx context.Context, client *control.Client) error {
+		if err := c.checkVacant(ctx, client); err != nil {
+			return err
+		}
 		if err := client.Replace(ctx, control.ReplaceRequest{Manager: c.Manager, Addr: c.Addr}); err != nil {
 			return err
 		}
@@ -39,6 +43,7 @@ func (c *managerReplaceCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		cluster = status.Settings.Cluster
 		var peers []string
 		for _, manager := range status.Managers {
 			peers = append(peers, manager.Name+"="+manager.Addr)
@@ -60,12 +65,31 @@ func (c *managerReplaceCommand) Run(ctx context.Context) error {
 	newcomer := c.adminFlags
 	newcomer.Managers = []string{c.Addr}
 	return newcomer.withClient(ctx, 0, func(ctx context.Context, client *control.Client) error {
-		if _, err := client.Await(ctx, func(s *control.Status) bool { return s.Leader != "" }); err != nil {
+		isOther := func(s *control.Status) bool {
+			return s.From != c.Manager || s.Leader != "" && cluster != "" && s.Settings.Cluster != cluster
+		}
+		status, err := client.Await(ctx, func(s *control.Status) bool { return s.Leader != "" || isOther(s) })
+		if err != nil {
 			return err
+		}
+		if isOther(status) {
+			return fmt.Errorf("%s leads to manager %s of cluster %s, and not to the new %s; run this again with the right address",
+				c.Addr, status.From, status.Settings.Cluster, c.Manager)
 		}
 		fmt.Println(c.Manager, "has caught up")
 		return nil
 	})
+}
+
+// checkVacant refuses an address at which another manager answers. Silence is usual, since the new process starts later.
+func (c *managerReplaceCommand) checkVacant(ctx context.Context, client *control.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, view.Unmeasured.Dial(2*time.Second))
+	defer cancel()
+	var status control.Status
+	if client.Call(ctx, c.Addr, control.StatusPath, control.StatusRequest{}, &status) == nil && status.From != c.Manager {
+		return fmt.Errorf("%s is the address of %s; nothing was changed", c.Addr, status.From)
+	}
+	return nil
 }
 
 type managerRebuildCommand struct {
