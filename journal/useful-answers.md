@@ -36,6 +36,8 @@ The wait counts only beats in which the mate was heard, or a node that was pause
 - The first story of a slow region failed in 19 of 150 seeds. Its model charged each decision of the managers three of the *longest* round trips, 4.8 s, though they commit without the slow region.
   Real processes at that distance resumed writes in 1.3 s. The story now slows the links and not the commits.
 - If the slow region has most of a chain's members, because nodes were lost elsewhere, M2 keeps that region and removes the others. The chain takes writes. The story leaves that case out.
+- Two seeds of the older part of that story then failed, 493 and 12747, with nobody silent or slow. The simulated disk gave a learner eight entries for each fetch, where a real one fills a message.
+  At 240 ms that is 33 a second, and the clients of a short chain wrote as many. Between regions it now gives 24. The checks and their limits are as they were.
 
 ## Left open
 

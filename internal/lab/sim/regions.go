@@ -48,6 +48,14 @@ func (g *geography) commit() (took time.Duration) {
 	return took
 }
 
+// entriesPerRead is few, so that catching up takes many messages. Between regions it must still be more than the clients write in a round trip.
+func (g *geography) entriesPerRead() view.Seq {
+	if g.trips == nil {
+		return 8
+	}
+	return 24
+}
+
 // spanningRegions is the story of three regions, one of which is lost and returns (M9).
 func (w *world) spanningRegions() {
 	trips := oneOf(w, [3]time.Duration{80 * ms, 160 * ms, 220 * ms}, [3]time.Duration{240 * ms, 200 * ms, 130 * ms}, [3]time.Duration{12 * ms, 50 * ms, 60 * ms})

@@ -131,7 +131,7 @@ func (r *replica) Apply(entries []kv.Entry) {
 // Entries returns just a few, so that a catch-up takes several messages.
 func (r *replica) Entries(from view.Seq, _ int) []kv.Entry {
 	if s := r.stored(); from > s.trimmed && from <= s.applied {
-		return slices.Clone(s.entries[from-1 : min(s.applied, from+7)])
+		return slices.Clone(s.entries[from-1 : min(s.applied, from-1+r.geography.entriesPerRead())])
 	}
 	return nil
 }
