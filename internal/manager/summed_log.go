@@ -19,7 +19,7 @@ import (
 // summedLog gives each Raft entry a checksum, which the library and its store do not. With a flipped bit that still
 // parses, one manager would have other views than the rest, and lead by them. The sum travels with the entry,
 // also through managers of a release that has none. Only the entries that those make go unchecked.
-type summedLog struct{ *raftboltdb.BoltStore }
+type summedLog struct{ guardedStore }
 
 // openSummedLog checks every entry and page, so that damage stops the manager before it has a say.
 func openSummedLog(path string) (_ summedLog, err error) {
@@ -40,7 +40,7 @@ func openSummedLog(path string) (_ summedLog, err error) {
 		return summedLog{}, err
 	}
 	store, err := raftboltdb.NewBoltStore(path)
-	return summedLog{store}, err
+	return summedLog{guardedStore{BoltStore: store}}, err
 }
 
 func checkEntries(path string) error {
@@ -49,7 +49,7 @@ func checkEntries(path string) error {
 		return err
 	}
 	defer store.Close()
-	log := summedLog{store}
+	log := summedLog{guardedStore{BoltStore: store}}
 	first, err := log.FirstIndex()
 	last, lastErr := log.LastIndex()
 	_, termErr := storedTerm(log)
@@ -169,7 +169,7 @@ func checkSum(entry *raft.Log) error {
 
 func (l summedLog) GetLog(index uint64, entry *raft.Log) error {
 	*entry = raft.Log{}
-	if err := l.BoltStore.GetLog(index, entry); err != nil {
+	if err := l.guardedStore.GetLog(index, entry); err != nil {
 		return err
 	}
 	return checkSum(entry)
@@ -186,5 +186,5 @@ func (l summedLog) StoreLogs(entries []*raft.Log) error {
 		summed[i] = new(*entry)
 		summed[i].Extensions = sumOf(entry)
 	}
-	return l.BoltStore.StoreLogs(summed)
+	return l.guardedStore.StoreLogs(summed)
 }
