@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -203,8 +204,6 @@ func printCrossings(m *backup.Mended) {
 			fmt.Printf("  %q: its outcome is lost, so its home has given and is neither paid nor refunded; its steps are %s\n", t.ID, t.Steps)
 		} else if t.Undone == "unasked" {
 			fmt.Printf("  %q: it stays pending, for good if the other chain has forgotten its outcome; its steps are %s\n", t.ID, t.Steps)
-		} else if t.Undone == "verdict" {
-			fmt.Printf("  %q: its away half runs again, but this payee keeps the first outcome, so check that it is paid only if OUTCOME says DONE; its steps are %s\n", t.ID, t.Steps)
 		} else if t.Undone == "both" {
 			fmt.Printf("  %q: both its halves are now undone, and its ID stays spent; the other chain's restore has listed it, so look again at how it was put right\n", t.ID)
 		} else if t.Undone == "remedy" {
@@ -219,6 +218,7 @@ func printCrossings(m *backup.Mended) {
 			fmt.Printf("  %q: its %s half is undone; its away half changed %q\n", t.ID, t.Undone, t.Keys)
 		}
 	}
+	printUnpaid(m.Unpaid)
 	printUndone(m.Back, "This player seems to have been restored since this cut, and that is undone too. "+
 		"So it has its half BACK of each earlier transfer that that run listed. Look again at how those were put right.")
 	printUndone(m.StillUndone, "This player seems to have been restored BEFORE this cut. What that run undid stays undone, or is undone AGAIN if a later run had brought it back. "+
@@ -231,6 +231,19 @@ func printCrossings(m *backup.Mended) {
 			"they may know of more transfers. So this chain does not open before them, unless --partial is given.\n", m.AlsoLost)
 	}
 	printBlindSpots(m.BlindSpots)
+}
+
+func printUnpaid(parts []backup.Unpaid) {
+	if len(parts) > 0 {
+		fmt.Printf("%d further parts of those are UNPAID, though a repeat says DONE. The home still has their goods. Make each under a new ID, or take back the parts above.\n", len(parts))
+	}
+	for _, part := range parts {
+		fmt.Printf("  %q: its part for slot %d is unpaid", part.ID, part.Slot)
+		if part.Unsure {
+			fmt.Print(", unless it is among the transfers that could not be listed")
+		}
+		fmt.Printf("; its steps are %s\n", cmp.Or(part.Steps, "known only to your own records"))
+	}
 }
 
 func printBlindSpots(spots []command.BlindSpot) {

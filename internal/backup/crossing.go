@@ -22,14 +22,21 @@ type Crossing struct {
 	// It is the "remedy" if such a restore has listed it, and this one undoes only what may have been done since to put it right.
 	// It is the "outcome" if nobody knows that any more. The home has then given, and been neither paid nor refunded.
 	// It is "unasked" if the other chain could not be asked for that. It then stays pending, for good if that chain has forgotten it.
-	// It is the "verdict" if a payee has followed the outcome of an away half that now runs again.
 	Undone string
-	// Steps are the transfer's, if its home is still known. Otherwise Keys are those that its away half changed.
+	// Steps are the transfer's, if its home is still known or it has further payees. Otherwise Keys are those that its away half changed.
 	// A transfer that ran within a lost chain has neither.
 	Steps string
 	Keys  []string
 	// These say that a restore of one tag has come since: of the same one, or of the transfer's other one. That has undone its half too, if its cut was early enough.
 	SameRestored, OtherRestored bool
+}
+
+// Unpaid is a part of a transfer with further payees. Neither of its halves stands, but another part does, so the ID stays spent.
+type Unpaid struct {
+	ID string
+	command.SalePart
+	// Unsure says that its payee may have been paid, in a log that could not be read.
+	Unsure bool
 }
 
 // Mended is the outcome of restoring one chain or one tag into a running cluster.
@@ -40,6 +47,7 @@ type Mended struct {
 	Keys      int      // that the tag has now
 	Erased    []string // the keys whose tags were erased before the chain opened
 	Crossings []Crossing
+	Unpaid    []Unpaid
 	// Back is what other restores of the tag, made since the cut, had undone of the time before it.
 	// StillUndone is what its last restore before the cut undid. That is looked for only if no cut was named, or there has been a restore since.
 	Back, StillUndone Undone

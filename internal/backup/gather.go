@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -108,7 +110,12 @@ func (l *loss) settleAdopted(ctx context.Context) error {
 			return err
 		}
 	}
-	for name, t := range l.gathered.adopted {
+	adopted := l.gathered.adopted
+	inOrder := func(a, b transferName) int {
+		return cmp.Or(payeesFirst(adopted[a].Parcel, adopted[b].Parcel), a.compare(b))
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(adopted), inOrder) {
+		t := adopted[name]
 		for _, p := range l.gathered.parts {
 			if atCut := p.excerpt.Outcome(name.home, name.number); atCut != nil || p.Slots.Has(t.Away()) {
 				t.outcome = atCut
@@ -116,6 +123,7 @@ func (l *loss) settleAdopted(ctx context.Context) error {
 		}
 		if t.outcome == nil && l.slots().Has(t.Away()) {
 			l.inner = append(l.inner, t.number)
+			l.bindToVerdict(t.number, t.Parcel)
 			continue
 		}
 		if t.outcome == nil {
@@ -126,6 +134,7 @@ func (l *loss) settleAdopted(ctx context.Context) error {
 			t.outcome = answer.Outcome
 		}
 		l.outcomes[t.number] = t.outcome
+		l.sales.noteVerdict(t.Parcel, t.outcome)
 		if t.outcome == nil {
 			l.endAndList(t.number, t.Parcel)
 		}

@@ -61,7 +61,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	}
 	s.widen(c.idsEver())
 	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, now: c.layout, outcomes: map[command.Serial][]byte{},
-		listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{}, horizons: map[view.ChainID]time.Time{}, moves: moves}
+		listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{}, horizons: map[view.ChainID]time.Time{}, moves: moves, sales: newSales()}
 	for _, key := range erase {
 		if tag := view.TagOf([]byte(key)); tag == nil {
 			return nil, unchanged(fmt.Errorf("%s has no {hash tag}", key))
@@ -211,6 +211,7 @@ type loss struct {
 	horizons map[view.ChainID]time.Time
 	// inherited is what is left of the transfers that other chains ran in its slots.
 	inherited inheritance
+	sales     sales
 	// untraced are slots that have left the chain without a trace of each of its inner transfers.
 	untraced []view.Range
 	// hasErased is set once this run has seen to that, in a chain that was still sealed.
@@ -220,6 +221,10 @@ type loss struct {
 type transferName struct {
 	home   view.ChainID
 	number command.Serial
+}
+
+func (n transferName) compare(other transferName) int {
+	return cmp.Or(cmp.Compare(n.number, other.number), cmp.Compare(n.home, other.home))
 }
 
 func (l *loss) investigate(ctx context.Context) (err error) {
@@ -265,33 +270,21 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	var pending []command.Serial
-	command.ScanOutbox(l.excerpt.State(), 0, func(number command.Serial, _ view.Slot) bool {
-		pending = append(pending, number)
-		return true
-	})
-	for _, number := range pending {
-		if parcel, _ := command.ParcelIn(l.excerpt.State(), number); !l.slots().Has(parcel.Home()) {
+	for _, parcel := range slices.SortedFunc(slices.Values(l.excerpt.Pending()), payeesFirst) {
+		number := parcel.Serial()
+		if !l.slots().Has(parcel.Home()) {
 			l.outcomes[number] = nil // It was settled before its home moved away. This ends it in rows that the chain will drop.
 			continue
 		}
 		if err := l.tolerate(l.findOutcome(ctx, number), c.Options); err != nil {
 			return err
 		}
+		l.sales.noteVerdict(parcel, l.outcomes[number])
 		l.endIfErased(number)
-		l.listIfVerdictLost(number)
 	}
-	return nil
-}
-
-// listIfVerdictLost is for a payee's part in the restored outbox, and follows findOutcome for the earlier parts. If the away half
-// was in this chain too and has been undone, it runs again, and may end otherwise than the payee was told (T9).
-func (l *loss) listIfVerdictLost(number command.Serial) {
-	parcel, _ := command.ParcelIn(l.excerpt.State(), number)
-	first, waits := parcel.Awaits(l.excerpt.State())
-	if waits && l.outcomes[number] != nil && slices.Contains(l.inner, first) && l.excerpt.Outcome(l.chain, first) == nil {
-		l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "verdict", Steps: parcel.Steps()})
-	}
+	slices.Sort(l.inner)
+	l.listUnpaid()
+	return l.rehearse(ctx)
 }
 
 // endIfErased is for a transfer in the restored outbox. One that could only be delivered once the chain is open would
@@ -488,7 +481,7 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 			s.Remember(&l.receipts, l.routeTo(away, other), parcel)
 		}
 		if !s.Refunded {
-			t := listedTransfer{Home: other, Away: l.chain, Slot: &away, HomeSlot: new(parcel.Home()), Number: s.Number, Receipt: parcel.DoneReceipt()}
+			t := listedTransfer{Home: other, Away: l.chain, Slot: &away, HomeSlot: new(parcel.Home()), Number: s.Number, Receipt: parcel.DoneReceipt(), Sale: parcel.Sale()}
 			l.expectStanding(otherHalf{name: name, slot: command.SlotOfTag(parcel.HomeTag())})
 			l.listHalf(t, Crossing{ID: parcel.ID(), Undone: "away", Steps: parcel.Steps()})
 		}
@@ -565,7 +558,7 @@ func (l *loss) noteDelivery(away view.ChainID, d command.Delivered, slot *view.S
 		if slot != nil && l.loses(*slot) { // No half stands.
 			return
 		}
-		t := listedTransfer{Home: d.Origin, Away: away, Slot: slot, Number: d.Number}
+		t := listedTransfer{Home: d.Origin, Away: away, Slot: slot, Number: d.Number, Sale: d.Sale}
 		if !d.SpendID(&t.Receipt, l.slots()) { // Another chain has its home, with all that it had done.
 			return
 		}
@@ -578,7 +571,7 @@ func (l *loss) noteDelivery(away view.ChainID, d command.Delivered, slot *view.S
 			if slot != nil {
 				l.expectStanding(otherHalf{name: name, slot: *slot})
 			}
-			l.listHalf(t, Crossing{ID: d.ID, Undone: "home", Keys: d.Keys})
+			l.listHalf(t, Crossing{ID: d.ID, Undone: "home", Steps: d.Sale.Steps(), Keys: d.Keys})
 		}
 	} else if _, pending := command.ParcelIn(l.excerpt.State(), d.Number); pending {
 		l.outcomes[d.Number] = d.Outcome()
@@ -592,6 +585,9 @@ func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
 	if l.slots().Has(parcel.Away()) {
 		delete(l.outcomes, number)
 		l.inner = append(l.inner, number)
+		if !l.keepsHalf(transferName{l.chain, number}, view.Range{First: parcel.Away(), Last: parcel.Away()}) {
+			l.bindToVerdict(number, parcel)
+		}
 		return nil // Both of its halves go back to one instant, so it goes on from there.
 	} else if l.outcomes[number] != nil {
 		return nil
@@ -604,7 +600,11 @@ func (l *loss) findOutcome(ctx context.Context, number command.Serial) error {
 		return err
 	}
 	if answer.Outcome == nil && !answer.Forgotten {
-		return nil // It was never delivered, and will be now.
+		l.bindToVerdict(number, parcel)
+		return nil // Without a verdict it was never delivered, and will be now.
+	}
+	if verdict := l.sales.verdicts[parcel.Family()]; answer.Outcome == nil && command.IsDone(verdict) {
+		answer.Outcome = verdict
 	}
 	if l.outcomes[number] = answer.Outcome; answer.Outcome == nil {
 		l.endAndList(number, parcel)
@@ -664,6 +664,9 @@ func (l *loss) complete(ctx context.Context, f *filler) error {
 		if err := f.add(ctx, receipts, false); err != nil {
 			return err
 		}
+	}
+	if err := l.rerunAwayHalves(ctx, f); err != nil {
+		return err
 	}
 	for _, number := range slices.Sorted(maps.Keys(l.outcomes)) {
 		if _, err := f.step(ctx, request{Action: actSettle, Transfer: number}, l.outcomes[number]); err != nil {

@@ -70,16 +70,17 @@ func TestARestoredHomePaysNoPayeeTwice(t *testing.T) {
 	s.expectNumber(house, int64(len(sales)))
 }
 
-// T9. The seller is in the lost chain too, so the half that decided runs again.
+// B11. The seller is in the lost chain too, so the half that decided runs again.
 //
 //ci:long
-func TestARestoreListsAPayeeWhoseVerdictIsLost(t *testing.T) {
+func TestARestoreFinishesASaleWhoseVerdictOnlyAPayeeHas(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), "", start(t, cluster.Config{Nodes: 6})
 	ann, bob, house := s.on(lost, 0, "coins"), s.on(lost, 1, "coins"), s.on(other, 0, "coins")
 	s.commit(client.NewTxn().Set(ann, "1000000"))
 	stop := s.trade(ctx, func(i, n int) *client.Transfer { return gift(fmt.Sprint(i, "-", n), ann, bob, 1).Give(ann, house, 1) })
 	defer stop()
-	undecided := map[string]string{}
+	undecided := map[string]bool{}
+	var pending []string
 	eventually(t, "the last cut has a sale that has yet to reach the seller", func() bool {
 		dir = t.TempDir()
 		_, err := backup.Take(ctx, s.options(), dir)
@@ -89,8 +90,9 @@ func TestARestoreListsAPayeeWhoseVerdictIsLost(t *testing.T) {
 		atCut := command.NewExcerpt(nil)
 		atCut.Apply(states[lost].Dump())
 		for _, parcel := range atCut.Pending() {
+			pending = append(pending, parcel.ID())
 			if parcel.Away() == view.SlotOf([]byte(bob)) && atCut.Outcome(lost, parcel.Serial()) == nil {
-				undecided[parcel.ID()] = "verdict"
+				undecided[parcel.ID()] = true
 			}
 		}
 		return len(undecided) > 0
@@ -99,6 +101,16 @@ func TestARestoreListsAPayeeWhoseVerdictIsLost(t *testing.T) {
 	s.loseChain()
 	mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, lost, nil)
 	must(t, err)
-	mended.Crossings = slices.DeleteFunc(mended.Crossings, func(c backup.Crossing) bool { return c.Undone == "home" })
-	s.expectUndone(mended, undecided)
+	later := int64(len(mended.Crossings))
+	mended.Crossings = slices.DeleteFunc(mended.Crossings, func(c backup.Crossing) bool { return c.Undone == "home" && !undecided[c.ID] })
+	s.expectUndone(mended, nil)
+	for _, id := range pending {
+		eventually(t, "a sale is done", func() bool {
+			return s.store.Transfer(clustertest.Context(t), gift(id, ann, bob, 1).Give(ann, house, 1)) == nil
+		})
+	}
+	sold, err := s.store.GetInt(clustertest.Context(t), house)
+	must(t, err)
+	s.expectNumber(bob, sold-later)
+	s.expectNumber(ann, 1000000-2*(sold-later))
 }

@@ -30,6 +30,8 @@ type listedTransfer struct {
 	Receipt kv.Batch `json:"receipt,omitempty"`
 	// Ended says that its home has kept its half, and has ended it with no outcome.
 	Ended bool `json:"ended,omitempty"`
+	// Sale names the transfer's other parts.
+	Sale command.Sale `json:"sale,omitzero"`
 }
 
 // undoneHalf is a transfer, and what a restore has listed as [Crossing.Undone] of it.
@@ -45,6 +47,9 @@ func (l *loss) listHalf(t listedTransfer, c Crossing) {
 		t.ID, t.Undone = []byte(c.ID), c.Undone
 		line, _ := json.Marshal(t)
 		l.receipts.Add(kv.Op{Kind: kv.Delete, Key: listedKey, Field: line})
+		if len(t.Sale.Parts) > 0 && (c.Undone == "home" || c.Undone == "both") && t.HomeSlot != nil && l.slots().Has(*t.HomeSlot) {
+			l.sales.later = append(l.sales.later, t)
+		}
 	}
 	l.list(name, c)
 }

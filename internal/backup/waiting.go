@@ -79,6 +79,7 @@ func (l *loss) finish(ctx context.Context, f *filler) error {
 			l.Crossings, l.Unlisted = l.Crossings[:listed], unlisted // Those since the opening are whole.
 			return err
 		}
+		l.listUnpaid()
 		if l.cluster.Listed != nil && (len(l.Crossings) > listed || l.Unlisted != unlisted) {
 			l.cluster.Listed(&l.Mended)
 		}

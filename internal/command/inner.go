@@ -16,14 +16,15 @@ import (
 // the two slots and is lost, its restore would undo one half and free the ID. So the delivery leaves a trace in each slot,
 // which moves with that slot, and is forgotten at the horizon (B9). A trace is stored among the UUIDv7 receipts:
 //
-//	zeros, trace, the chain, the home's slot, the away slot, the words of the home's receipt, the request ID and a tenant's signature
+//	the other parts' slots, trace, the chain, the home's slot, the away slot, the words of the home's receipt, the request ID and a tenant's signature
 
 const traceHeaderLen = digestLen + 1 + 3*2
 
 func (r receipt) isTrace() bool { return r[digestLen] == receiptTrace }
 
 func (x *execution) leaveTraces(t *transfer) {
-	trace := append(make([]byte, digestLen, 128), receiptTrace)
+	others := digest(t.packOtherParts())
+	trace := append(append(make([]byte, 0, 128), others[:]...), receiptTrace)
 	for _, number := range [...]uint16{uint16(t.origin), uint16(t.home.slot), uint16(t.away.slot)} {
 		trace = binary.BigEndian.AppendUint16(trace, number)
 	}
@@ -58,6 +59,7 @@ func InnerIn(effects kv.Batch) iter.Seq[Inner] {
 			}
 			d := Delivered{Origin: view.ChainID(number(0)), Number: serialIn(op.Key[1:]), ID: string(words[1]),
 				receiptHash: ^binary.BigEndian.Uint64(op.Key[1+8:]), receipt: bytes.Clone(words[0]), signature: signature(words[2])}
+			d.Sale = unpackOtherParts(op.Value[:digestLen], view.Slot(number(2)))
 			if !yield(Inner{d, view.Slot(number(1)), view.Slot(number(2))}) {
 				return
 			}

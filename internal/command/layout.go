@@ -55,6 +55,7 @@ import (
 //	'c' 'N'                       (empty)               what has been added to that count while it was lost
 //	'c' 's'                       a UUIDv7's text       never stored: see noteSpelling
 //	'c' 's' 'p'                   an ID and a word      never stored: see notePart
+//	'c' 's' 'w'                   a parcel's words      never stored: see noteSale
 //	'c' 'd'                       digest, owner(8)      never stored: its removal gives those of a delivery which leaves no copy
 //	'c' 'u'                       (empty)               never stored: its removal marks a refund that leaves no receipt
 //	'c' 'w'                       (empty)               the lost chains for which a restored one stays sealed (B4)
@@ -92,6 +93,7 @@ var (
 	digestKey      = []byte{kv.SpaceChain, 'd'}
 	refundKey      = []byte{kv.SpaceChain, 'u'}
 	partNoteKey    = []byte{kv.SpaceChain, 's', 'p'}
+	saleNoteKey    = []byte{kv.SpaceChain, 's', 'w'}
 	outboxKey      = []byte{kv.SpaceChain, 'o'}
 	restorationKey = []byte{kv.SpaceChain, 'r'}
 	sizeKey        = []byte{kv.SpaceChain, 'n'}

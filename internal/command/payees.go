@@ -25,8 +25,10 @@ var (
 
 // part says which of a transfer's parcels this is.
 type part struct {
-	index   int
-	verdict result // null in part 0, and in the others until that has been settled
+	index int
+	// decidingSlot is that of part 0.
+	decidingSlot view.Slot
+	verdict      result // null in part 0, and in the others until that has been settled
 }
 
 func (p part) awaitsVerdict() bool { return p.index > 0 && p.verdict.kind == resultNull }
@@ -46,7 +48,7 @@ func cutPart(args [][]byte) (part, [][]byte) {
 		return part{}, args
 	}
 	verdict, _ := unpackOutcome(args[2][2:]) // Anything else is no verdict yet.
-	return part{int(args[2][1]), verdict}, slices.Concat(args[:2], args[3:])
+	return part{index: int(args[2][1]), verdict: verdict}, slices.Concat(args[:2], args[3:])
 }
 
 // elsewhere returns the half for a key that lacks the home's tag.
@@ -109,6 +111,7 @@ func (t *transfer) only(p part) *transfer {
 	}
 	one := *t
 	one.part = p
+	one.decidingSlot = t.away.slot
 	one.home.legs = slices.DeleteFunc(slices.Clone(t.home.legs), func(l leg) bool { return l.part != p.index })
 	if p.index > 0 {
 		one.away = *t.payees[p.index-1]
@@ -194,7 +197,7 @@ func (x *execution) endPart(t *transfer) (verdict result, last bool) {
 	}
 	for i, h := range t.payees {
 		if number := parts.serial(x.state, i+1); number != 0 { // A restore may have settled it first.
-			x.storeParcel(number, h.slot, part{i + 1, t.outcome}.insertIn(t.signature.insertIn(t.args)))
+			x.storeParcel(number, h.slot, part{index: i + 1, verdict: t.outcome}.insertIn(t.signature.insertIn(t.args)))
 		}
 	}
 	return t.outcome, !x.hasPendingParts(t)
@@ -212,10 +215,8 @@ func (x *execution) hasPendingParts(t *transfer) (found bool) {
 
 // Awaits reports whether the parcel is a payee's that may not be delivered yet, and returns the part that must be settled first.
 func (p Parcel) Awaits(state kv.Reader) (first Serial, waits bool) {
-	own, signed := cutPart(p.args)
-	if !own.awaitsVerdict() {
+	if own, _ := cutPart(p.args); !own.awaitsVerdict() {
 		return 0, false
 	}
-	_, args := cutSignature(signed)
-	return familyOf(args).serial(state, 0), true
+	return family(p.Family()).serial(state, 0), true
 }

@@ -252,8 +252,12 @@ func DeliverRestored(state kv.Reader, turn kv.Turn, chain view.ChainID, number S
 	if _, waits := parcel.Awaits(state); !pending || waits {
 		return nil, nil, nil
 	}
+	return parcel.deliverWithin(state, turn, chain)
+}
+
+func (p Parcel) deliverWithin(state kv.Reader, turn kv.Turn, chain view.ChainID) (effects kv.Batch, outcome []byte, _ error) {
 	r := new(Request)
-	if err := r.parseDeliver(parcel.Delivery(chain, 0)[1:]); err != nil {
+	if err := r.parseDeliver(p.Delivery(chain, 0)[1:]); err != nil {
 		return nil, nil, err
 	}
 	r.asTransfer().mayGiveUp = false // It may have been reported as done, and a restore can be run again.
@@ -261,7 +265,7 @@ func DeliverRestored(state kv.Reader, turn kv.Turn, chain view.ChainID, number S
 	if turn.Budget.Spent() {
 		return nil, nil, nil
 	}
-	settlement, err := parcel.Settlement(reply)
+	settlement, err := p.Settlement(reply)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -405,6 +409,7 @@ type Delivered struct {
 	Refused bool
 	// Keys are the users' keys that it changed. Even a refusal removes what had run out.
 	Keys []string
+	Sale Sale
 
 	receiptHash uint64
 	receipt     receipt
@@ -414,8 +419,11 @@ type Delivered struct {
 // DeliveryIn finds the delivery in an entry's effects, if it is one.
 func DeliveryIn(effects kv.Batch) (d Delivered, found bool) {
 	var keys [][]byte
+	var sale []byte
 	for op := range effects.Ops() {
 		switch {
+		case bytes.Equal(op.Key, saleNoteKey):
+			sale = op.Field
 		case op.Key[0] == kv.SpaceData:
 			keys = append(keys, op.Key[keyPrefixLen:])
 		case op.Kind == kv.Put && isInbox(op.Key) && len(op.Field) > 0:
@@ -435,6 +443,9 @@ func DeliveryIn(effects kv.Batch) (d Delivered, found bool) {
 	}
 	for _, key := range keys {
 		d.Keys = append(d.Keys, string(key))
+	}
+	if sale != nil {
+		d.Sale = saleOf(unpackWords(sale))
 	}
 	d.signature = signature(effects.Signature())
 	slices.Sort(d.Keys)
@@ -513,11 +524,15 @@ func (p Parcel) Away() view.Slot { return p.away }
 
 // Steps returns those of its part of the transfer, as a client would type them.
 func (p Parcel) Steps() string {
-	var words []string
 	t, err := newTransfer(p.args)
 	if err != nil {
 		return ""
 	}
+	return t.typedSteps()
+}
+
+func (t *transfer) typedSteps() string {
+	var words []string
 	for _, arg := range t.ownSteps() {
 		word := strconv.Quote(string(arg))
 		if word[1:len(word)-1] == string(arg) && len(arg) > 0 && !bytes.ContainsRune(arg, ' ') {

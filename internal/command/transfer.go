@@ -214,6 +214,9 @@ func (x *execution) deliver(t *transfer) result {
 		} else if t.index > 0 {
 			x.notePart(t, "UNPAID")
 		}
+		if first.is(outcomeDone) {
+			x.noteSale(t)
+		}
 		inbox, copyKey := route.key(partOutcomes), t.copyKey()
 		outcome = first.pack(nil)
 		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: t.deliveryID(), Value: slices.Concat(outcome, t.args[1])}) // The feed shows the request ID.
