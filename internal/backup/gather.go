@@ -12,10 +12,11 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// gathering makes a lost chain from a cut at which other chains had some of its slots (B8).
+// gathering makes a lost chain whose own files end before it had all its slots (B8).
 type gathering struct {
-	source *source
-	parts  []part
+	// own are the slots that it has as far as those files go. The others come back as of the cut.
+	own   view.Range
+	parts []part
 	// first are the chain's tenure and outbox.
 	first   kv.Batch
 	adopted map[transferName]*adoption
@@ -25,6 +26,7 @@ type gathering struct {
 type part struct {
 	command.Portion
 	excerpt *command.Excerpt
+	files   *source
 }
 
 // adoption is a transfer from the slots that was pending in another chain. That chain settled it before the slots moved (S2).
@@ -34,9 +36,9 @@ type adoption struct {
 	outcome []byte
 }
 
-// gather needs the excerpt of what the lost chain itself had at the cut.
+// gather needs the excerpt of what the lost chain's own files have.
 func (l *loss) gather(ctx context.Context) (*gathering, error) {
-	g := &gathering{source: l.source, adopted: map[transferName]*adoption{}}
+	g := &gathering{own: l.archivedSlots().Intersect(l.slots()), adopted: map[transferName]*adoption{}}
 	districts := l.Settings.ChainsAtInit()
 	outbox := command.NewReposting(view.Layout{{Chain: l.chain, Range: view.EvenSlots(0, 1)}}, districts)
 	for _, parcel := range l.excerpt.Pending() { // The chain's own come first, and so keep their serials.
@@ -45,17 +47,31 @@ func (l *loss) gather(ctx context.Context) (*gathering, error) {
 		}
 	}
 	outbox.SkipTo(l.chain, command.LastSerial(l.excerpt.State()))
-	for _, portion := range l.portions(l.slots()) {
+	if len(l.source.recentOf(l.chain)) > 0 { // They may end amid the transfers of one millisecond, whose serials other chains have had.
+		outbox.SkipTo(l.chain, command.LastSerial(l.excerpt.State())+serialGap)
+	}
+	var portions []command.Portion
+	if g.own == view.NoSlots {
+		portions = l.portions(l.slots())
+	} else {
+		portions = append(portions, command.Portion{Chain: l.chain, Slots: g.own})
+		for _, gained := range outside(g.own, []view.Range{l.slots()}) {
+			portions = append(portions, l.portions(gained)...)
+		}
+		slices.SortFunc(portions, func(a, b command.Portion) int { return cmp.Compare(a.Slots.First, b.Slots.First) })
+	}
+	atCut := l.source.withoutRecent()
+	for _, portion := range portions {
 		portion.Districts = districts
-		if portion.Chain == l.chain {
-			g.parts = append(g.parts, part{portion, l.excerpt})
+		if portion.Slots == g.own {
+			g.parts = append(g.parts, part{portion, l.excerpt, l.source})
 			continue
 		}
-		excerpt, err := l.source.excerpt(ctx, l.cluster.Options, portion.Chain, nil)
+		excerpt, err := atCut.excerpt(ctx, l.cluster.Options, portion.Chain, nil)
 		if err != nil {
 			return nil, err
 		}
-		g.parts = append(g.parts, part{portion, excerpt})
+		g.parts = append(g.parts, part{portion, excerpt, atCut})
 		for _, parcel := range excerpt.Pending() {
 			if !portion.Slots.Has(parcel.Home()) {
 				continue
@@ -71,20 +87,68 @@ func (l *loss) gather(ctx context.Context) (*gathering, error) {
 	return g, nil
 }
 
+// serialGap is more transfers than a chain takes in a millisecond, and fewer than the serials that it has for one.
+const serialGap = 1 << 15
+
+func (s *source) withoutRecent() *source {
+	return &source{Manifest: s.Manifest, storage: s.storage, identities: s.identities, layouts: s.layouts}
+}
+
+// withoutLastCopy leaves out the entries that copy rows for an unfinished move. Those slots go back to the cut,
+// and the inboxes that came with the copy would pass their later deliveries off as done.
+func withoutLastCopy(entries []kv.Batch) []kv.Batch {
+	whole := len(entries)
+	for whole > 0 && !acquires(entries[whole-1]) {
+		whole--
+	}
+	return append(entries[:whole], slices.DeleteFunc(entries[whole:], kv.CarriesRows)...)
+}
+
+// archivedSlots are those that the lost chain has at the end of its own files.
+func (l *loss) archivedSlots() view.Range {
+	archived := l.tenureOf(l.chain)
+	for _, effects := range l.source.recentOf(l.chain) {
+		archived.note(effects)
+	}
+	if !archived.any {
+		return view.NoSlots
+	}
+	return archived.slots
+}
+
+// isFromCut reports whether a slot is one of those that the lost chain has gained since its files end.
+func (l *loss) isFromCut(slot view.Slot) bool {
+	return l.gathered != nil && l.slots().Has(slot) && !l.gathered.own.Has(slot)
+}
+
+// surveyOwn finds the transfers in the lost chain's recent changes that have a half in a slot from the cut.
+func (l *loss) surveyOwn(ctx context.Context) error {
+	since := command.NewExcerpt(nil)
+	for _, effects := range l.source.recentOf(l.chain) {
+		if err := l.noteTransfer(ctx, l.chain, effects, since); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (g *gathering) size(view.ChainID) (total int64) {
 	for _, p := range g.parts {
-		total += g.source.size(p.Chain)
+		total += p.files.size(p.Chain)
 	}
 	return total
 }
 
 // chunks is a supply.
 func (g *gathering) chunks(ctx context.Context, _ view.ChainID, use func(chunk) error) error {
-	var portions []command.Portion
+	first := g.first
 	for _, p := range g.parts {
-		portions = append(portions, p.Portion)
+		if err := p.files.install(ctx, first, []command.Portion{p.Portion}, use); err != nil {
+			return err
+		}
+		first = nil
 	}
-	return g.source.install(ctx, g.first, portions, use)
+	return nil
 }
 
 // parts returns where the restored chain's rows come from.
@@ -92,7 +156,7 @@ func (l *loss) parts() []part {
 	if l.gathered != nil {
 		return l.gathered.parts
 	}
-	return []part{{command.Portion{Chain: l.chain, Slots: l.slots()}, l.excerpt}}
+	return []part{{command.Portion{Chain: l.chain, Slots: l.slots()}, l.excerpt, l.source}}
 }
 
 func (l *loss) adoptionOf(name transferName) *adoption {
@@ -116,17 +180,24 @@ func (l *loss) settleAdopted(ctx context.Context) error {
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(adopted), inOrder) {
 		t := adopted[name]
-		for _, p := range l.gathered.parts {
-			if atCut := p.excerpt.Outcome(name.home, name.number); atCut != nil || p.Slots.Has(t.Away()) {
-				t.outcome = atCut
-			}
-		}
-		if t.outcome == nil && l.slots().Has(t.Away()) {
+		within := l.slots().Has(t.Away())
+		if within && !l.keepsHalf(name, view.Range{First: t.Away(), Last: t.Away()}) {
 			l.inner = append(l.inner, t.number)
 			l.bindToVerdict(t.number, t.Parcel)
 			continue
 		}
-		if t.outcome == nil {
+		for _, p := range l.gathered.parts {
+			if kept := p.excerpt.Outcome(name.home, name.number); kept != nil {
+				t.outcome = kept
+			}
+		}
+		if t.outcome == nil && within {
+			outcome, err := l.outcomeAtCut(ctx, name, t.Away())
+			if err != nil {
+				return err
+			}
+			t.outcome = outcome
+		} else if t.outcome == nil {
 			answer, err := l.recall(ctx, name, t.Parcel)
 			if err := l.tolerate(err, l.cluster.Options); err != nil {
 				return err

@@ -182,6 +182,10 @@ type loss struct {
 	gathered *gathering
 	// strayed says that if other chains have served any of its slots since the cut, what they did there is lost too.
 	strayed bool
+	// acquired are the slots that came to it within its recent changes, with all that other chains had done there.
+	acquired []view.Range
+	// lastAtCut is its newest transfer before its recent changes.
+	lastAtCut command.Serial
 
 	mu sync.Mutex
 	Mended
@@ -238,14 +242,22 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 	scattered, err := l.lacksSlots()
 	if err != nil {
 		return err
-	} else if scattered { // Recent changes are not of one instant, and a chain's rows must be.
-		s.recent, l.AsOf = span{Chain: l.chain, To: s.end(l.chain)}, s.Began
+	} else if scattered {
+		l.AsOf = s.Began // That is as far as all its slots go.
+		s.recent.Entries = withoutLastCopy(s.recent.Entries)
 	}
-	l.strayed = c.settings.FirstChains != 0 && !slices.ContainsFunc(s.recentOf(l.chain), acquires)
 	l.Doubt = s.doubt(ctx, true)
-	if l.excerpt, err = s.excerpt(ctx, c.Options, l.chain, nil); err != nil {
+	if l.excerpt, err = s.withoutRecent().excerpt(ctx, c.Options, l.chain, nil); err != nil {
 		return err
 	}
+	l.lastAtCut = command.LastSerial(l.excerpt.State())
+	for _, effects := range s.recentOf(l.chain) {
+		l.excerpt.Apply(effects)
+		if acquires(effects) {
+			l.acquired = append(l.acquired, l.excerpt.Tenure.Move.Slots)
+		}
+	}
+	l.strayed = c.settings.FirstChains != 0 && (scattered || len(l.acquired) == 0)
 	if scattered {
 		if l.gathered, err = l.gather(ctx); err != nil {
 			return err
@@ -253,6 +265,11 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 	}
 	if s.CutAt.IsZero() {
 		if err := l.miss(errors.New("the backup is not of one instant"), allSlots); err != nil {
+			return err
+		}
+	}
+	if scattered {
+		if err := l.surveyOwn(ctx); err != nil {
 			return err
 		}
 	}
@@ -443,12 +460,17 @@ func (l *loss) readRestored(ctx context.Context, other view.ChainID, use func(ef
 
 // note takes another chain's next entry, which it may have had before.
 func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, since *command.Excerpt) error {
-	defer since.Apply(effects)
 	l.noteReports(effects)
 	l.noteMove(other, effects)
 	if slot, _, found := command.RestoredSlotIn(effects); found {
 		l.noteRestored(slot)
 	}
+	return l.noteTransfer(ctx, other, effects, since)
+}
+
+// noteTransfer lists the transfer that an entry delivers or settles, if the restore undoes just one of its halves.
+func (l *loss) noteTransfer(ctx context.Context, other view.ChainID, effects kv.Batch, since *command.Excerpt) error {
+	defer since.Apply(effects)
 	if d, found := command.DeliveryIn(effects); found && (d.Origin == l.chain || l.strayed) {
 		var slot *view.Slot
 		if len(d.Keys) > 0 {
@@ -473,7 +495,7 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 		}
 	}
 	name, away := transferName{other, s.Number}, parcel.Away()
-	if l.slots().Has(away) && !l.loses(parcel.Home()) && !l.keepsHalf(name, view.Range{First: away, Last: away}) {
+	if l.slots().Has(away) && !l.undoes(other, parcel.Home()) && !l.keepsHalf(name, view.Range{First: away, Last: away}) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if !l.spent[name] {
@@ -512,7 +534,29 @@ func (l *loss) keepsHalf(name transferName, away view.Range) bool {
 }
 
 // loses reports whether the restore undoes what another chain has done in a slot since the cut.
-func (l *loss) loses(slot view.Slot) bool { return l.strayed && l.slots().Has(slot) }
+func (l *loss) loses(slot view.Slot) bool {
+	brought := func(slots view.Range) bool { return slots.Has(slot) }
+	return l.isFromCut(slot) || l.strayed && l.slots().Has(slot) && !slices.ContainsFunc(l.acquired, brought)
+}
+
+// undoes is loses for any chain's entries since the cut, which for the lost chain are its recent changes.
+func (l *loss) undoes(by view.ChainID, slot view.Slot) bool {
+	if by == l.chain {
+		return l.isFromCut(slot)
+	}
+	return l.loses(slot)
+}
+
+// lacksTake reports whether the restore undoes the first stage of a transfer that was not pending at the cut, and whose home is among its slots.
+func (l *loss) lacksTake(name transferName, home view.Slot) bool {
+	switch {
+	case name.home != l.chain:
+		return l.loses(home)
+	case l.isFromCut(home):
+		return name.number > l.lastAtCut
+	}
+	return name.number > command.LastSerial(l.excerpt.State())
+}
 
 // slots are those that the lost chain has now.
 func (l *loss) slots() view.Range {
@@ -522,12 +566,7 @@ func (l *loss) slots() view.Range {
 
 // lacksSlots reports whether the chain's own files end before it had all the rows that it is to serve.
 func (l *loss) lacksSlots() (bool, error) {
-	archived := l.tenureOf(l.chain)
-	for _, effects := range l.source.recentOf(l.chain) {
-		archived.note(effects)
-	}
-	needed := l.slots()
-	lacks := !archived.has(needed.First) || !archived.has(needed.Last)
+	lacks := l.archivedSlots().Intersect(l.slots()) != l.slots()
 	for _, move := range l.cluster.status.Load().Moves {
 		switch {
 		case !move.Ordered: // It has touched neither chain, and waits until both are whole.
@@ -554,28 +593,36 @@ func (l *loss) noteDelivery(away view.ChainID, d command.Delivered, slot *view.S
 	name := transferName{d.Origin, d.Number}
 	if adopted := l.adoptionOf(name); adopted != nil {
 		adopted.outcome = d.Outcome()
-	} else if d.Origin != l.chain || d.Number > command.LastSerial(l.excerpt.State()) {
-		if slot != nil && l.loses(*slot) { // No half stands.
-			return
-		}
-		t := listedTransfer{Home: d.Origin, Away: away, Slot: slot, Number: d.Number, Sale: d.Sale}
-		if !d.SpendID(&t.Receipt, l.slots()) { // Another chain has its home, with all that it had done.
-			return
-		}
-		home, _ := d.HomeAmong(l.slots())
-		t.HomeSlot = &home
-		if !l.spent[name] {
-			l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
-		}
-		if !d.Refused {
-			if slot != nil {
-				l.expectStanding(otherHalf{name: name, slot: *slot})
-			}
-			l.listHalf(t, Crossing{ID: d.ID, Undone: "home", Steps: d.Sale.Steps(), Keys: d.Keys})
-		}
-	} else if _, pending := command.ParcelIn(l.excerpt.State(), d.Number); pending {
+		return
+	} else if d.Origin == l.chain && command.IsUnsettled(l.excerpt.State(), d.Number) {
 		l.outcomes[d.Number] = d.Outcome()
+		return
+	} else if d.Origin == l.chain && d.Number <= l.lastKept() || slot != nil && l.undoes(away, *slot) { // Both halves stand, or none.
+		return
 	}
+	home, ours := d.HomeAmong(l.slots())
+	if !ours || !l.lacksTake(name, home) {
+		return
+	}
+	t := listedTransfer{Home: d.Origin, Away: away, Slot: slot, HomeSlot: &home, Number: d.Number, Sale: d.Sale}
+	d.SpendID(&t.Receipt, view.Range{First: home, Last: home})
+	if !l.spent[name] {
+		l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
+	}
+	if !d.Refused {
+		if slot != nil {
+			l.expectStanding(otherHalf{name: name, slot: *slot})
+		}
+		l.listHalf(t, Crossing{ID: d.ID, Undone: "home", Steps: d.Sale.Steps(), Keys: d.Keys})
+	}
+}
+
+// lastKept is the serial up to which all the lost chain's own takes stand, whatever their homes. Finding a home takes long.
+func (l *loss) lastKept() command.Serial {
+	if l.gathered != nil {
+		return l.lastAtCut
+	}
+	return command.LastSerial(l.excerpt.State())
 }
 
 // findOutcome is for a transfer in the restored outbox. If the lost chain went on to settle it,
@@ -622,14 +669,20 @@ func (l *loss) recall(ctx context.Context, name transferName, parcel command.Par
 	if answer.Outcome != nil || !awayLost && unasked == nil && !answer.Forgotten {
 		return answer, nil
 	}
-	err := l.searchBack(ctx, l.layout().ChainOf(parcel.Away()), func(before *command.Excerpt) bool {
-		answer.Outcome = before.Outcome(name.home, name.number)
-		return answer.Outcome != nil
-	})
-	if answer.Outcome != nil {
+	outcome, err := l.outcomeAtCut(ctx, name, parcel.Away())
+	if answer.Outcome = outcome; outcome != nil {
 		return answer, nil
 	}
 	return answer, errors.Join(unasked, err)
+}
+
+// outcomeAtCut returns nil unless a transfer was delivered before the cut.
+func (l *loss) outcomeAtCut(ctx context.Context, name transferName, away view.Slot) (outcome []byte, err error) {
+	err = l.searchBack(ctx, l.layout().ChainOf(away), func(before *command.Excerpt) bool {
+		outcome = before.Outcome(name.home, name.number)
+		return outcome != nil
+	})
+	return outcome, err
 }
 
 var errFound = errors.New("found")

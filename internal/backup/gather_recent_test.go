@@ -1,0 +1,47 @@
+package backup_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+)
+
+// B8
+//
+//ci:long
+func TestAChainThatIsLostAfterAMergeKeepsItsOwnRecentChanges(t *testing.T) {
+	const ann, eve, bob = "{b}coins", "{c}coins", "{a}coins" // The merge brings Bob.
+	dir, s := t.TempDir(), startInPairs(t, 2)
+	for _, wallet := range []string{ann, eve, bob} {
+		s.commit(client.NewTxn().Set(wallet, "100"))
+	}
+	a := s.startRounds(s.options(), dir)
+	send := func() {
+		ctx := clustertest.Context(t)
+		s.commit(client.NewTxnWithID("order").IncrBy(ann, 500))
+		must(t, errors.Join(s.store.Transfer(ctx, gift("sent", ann, bob, 10)), s.store.Transfer(ctx, gift("got", bob, ann, 3)),
+			s.store.Transfer(ctx, gift("within", ann, eve, 1))))
+	}
+	send()
+	_, err := s.store.EraseTag(clustertest.Context(t), eve)
+	must(t, err)
+	s.awaitRound(dir, 0, ann)
+	a.stop()
+	must(t, s.store.Transfer(clustertest.Context(t), gift("wholly-lost", bob, ann, 20)))
+	s.reshape(1, func() {})
+	s.loseOnly(0)
+
+	mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, 0, nil)
+	must(t, err)
+	s.expectUndone(mended, map[string]string{"sent": "away", "got": "home"})
+	s.expectNumber(ann, 100+500-10+3-1)
+	send()
+	s.expectNumber(ann, 100+500-10+3-1)
+	s.expectNumber(bob, 100)
+	if found, err := s.store.Exists(clustertest.Context(t), eve); found || err != nil {
+		t.Errorf("the erased player is back: %v", err)
+	}
+}
