@@ -2,7 +2,11 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"io"
+	"log/slog"
+	"os"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"gocloud.dev/blob"
@@ -13,12 +17,32 @@ import (
 
 // S3's client retries a request only until the answer begins. One that breaks later is asked for again here.
 
-// brokenAnswers is how many in a row may bring nothing new.
-const brokenAnswers = 8
+// brokenPatience is how long the answers may bring nothing new.
+var brokenPatience = troubleAttempts * troublePause
+
+// mostSilences is how many of those answers may fall silent, each of which takes a minute or so.
+const mostSilences = 10
+
+// brokenSpell is a run of answers that have brought nothing new. The zero spell has yet to begin.
+type brokenSpell struct {
+	ends     time.Time
+	pause    time.Duration
+	silences int
+}
 
 // mayAskAgain waits before it says yes.
-func mayAskAgain(ctx context.Context, failures int) bool {
-	return failures < brokenAnswers && wait.Sleep(ctx, firstPause<<failures)
+func (spell *brokenSpell) mayAskAgain(ctx context.Context, broken error) bool {
+	if spell.ends.IsZero() {
+		*spell = brokenSpell{ends: time.Now().Add(brokenPatience), pause: firstPause}
+	}
+	if spell.pause < troublePause && 2*spell.pause >= troublePause {
+		slog.Warn("the storage's answers keep breaking; each is asked for again for ten minutes", "error", broken)
+	}
+	if errors.Is(broken, os.ErrDeadlineExceeded) {
+		spell.silences++
+	}
+	spell.pause = min(2*spell.pause, troublePause)
+	return spell.silences < mostSilences && time.Now().Before(spell.ends) && wait.Sleep(ctx, spell.pause)
 }
 
 // unreadError is a failure of S3, or of the way there, which says nothing of the files.
@@ -33,10 +57,10 @@ type download struct {
 	name    string
 	size    int64
 
-	body     *blob.Reader
-	broken   error // why body is of no more use
-	offset   int64
-	failures int // since offset last grew
+	body   *blob.Reader
+	broken error // why body is of no more use
+	offset int64
+	spell  brokenSpell // since offset last grew
 }
 
 func (s *storage) open(ctx context.Context, name string) (*download, error) {
@@ -52,15 +76,14 @@ func (s *storage) open(ctx context.Context, name string) (*download, error) {
 func (d *download) Read(b []byte) (int, error) {
 	for {
 		for d.broken != nil {
-			d.failures++
-			if !mayAskAgain(d.ctx, d.failures) {
+			if !d.spell.mayAskAgain(d.ctx, d.broken) {
 				return 0, unreadError{d.broken}
 			}
 			d.broken = d.resume()
 		}
 		n, err := d.body.Read(b)
 		if n > 0 {
-			d.offset, d.failures = d.offset+int64(n), 0
+			d.offset, d.spell = d.offset+int64(n), brokenSpell{}
 		}
 		if err == nil || err == io.EOF || d.storage.folder {
 			return n, err
@@ -75,7 +98,7 @@ func (d *download) Read(b []byte) (int, error) {
 func (d *download) resume() error {
 	rest, err := d.storage.NewRangeReader(d.ctx, d.name, d.offset, -1, nil)
 	if err != nil {
-		d.failures = brokenAnswers // S3's client has tried for long enough.
+		d.spell.ends = time.Now() // S3's client has tried for long enough.
 		return err
 	}
 	d.body.Close()

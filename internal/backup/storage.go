@@ -80,9 +80,9 @@ func (s *storage) list(ctx context.Context, folder string) (objects []blob.ListO
 	if s.folder {
 		return listFolder(filepath.Join(s.location, folder))
 	}
-	for failures := 1; ; failures++ {
+	for spell := new(brokenSpell); ; {
 		objects, err := s.listBucket(ctx, folder)
-		if !errors.Is(err, io.ErrUnexpectedEOF) || !mayAskAgain(ctx, failures) { // S3's client retries the other failures.
+		if !errors.Is(err, io.ErrUnexpectedEOF) || !spell.mayAskAgain(ctx, err) { // S3's client retries the other failures.
 			return objects, err
 		}
 	}

@@ -61,7 +61,25 @@ func TestAnAnswerThatBreaksHalfwayIsAskedForAgain(t *testing.T) {
 	}
 }
 
+//ci:cores 1
+func TestADownloadOutlastsManyBrokenAnswers(t *testing.T) {
+	var asked atomic.Int32
+	s, _ := troubledStorage(t, func(w http.ResponseWriter, r *http.Request) {
+		body := withSum([]byte(`{"next_round":7`))
+		if asked.Add(1) <= 9 {
+			breakHalfway(w, body)
+		}
+		w.Write(body)
+	})
+	var cut Cut
+	if err := s.getJSON(t.Context(), cutName(1), &cut); err != nil || cut.NextRound != 7 {
+		t.Errorf("the cut is %v: %v", cut, err)
+	}
+}
+
 func TestAFailingStorageIsNoReasonToGiveUpCuts(t *testing.T) {
+	defer func(usual time.Duration) { brokenPatience = usual }(brokenPatience)
+	brokenPatience = 2 * time.Second
 	s, _ := troubledStorage(t, func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case strings.HasSuffix(r.URL.Path, manifestName):
