@@ -12,8 +12,8 @@ import (
 // unaudited are the requests that would flood the log: mere questions, and the steps of an action whose start is logged.
 // Every other request is logged, so a new one cannot be forgotten.
 var unaudited = []action{
-	actPosition, actChanges, actOldest, actHeads, actManagers, actInspect, actRecall,
-	actRelease, actArchived, actFill, actInstall, actFillTag, actStandBy, actReport, actDeliver, actSettle,
+	actPosition, actChanges, actOldest, actHeads, actManagers, actInspect, actRecall, actCheckTag,
+	actRelease, actArchived, actFill, actInstall, actFillTag, actStandBy, actReport, actKeepListings, actDeliver, actSettle,
 }
 
 // auditNames has the operator's word for a request, where that is another than the wire's.

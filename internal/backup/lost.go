@@ -61,7 +61,8 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	}
 	s.widen(c.idsEver())
 	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, now: c.layout, outcomes: map[command.Serial][]byte{},
-		listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{}, horizons: map[view.ChainID]time.Time{}, moves: moves, sales: newSales()}
+		listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{}, horizons: map[view.ChainID]time.Time{}, moves: moves,
+		listedFor: map[transferName][]view.Slot{}, sales: newSales()}
 	for _, key := range erase {
 		if tag := view.TagOf([]byte(key)); tag == nil {
 			return nil, unchanged(fmt.Errorf("%s has no {hash tag}", key))
@@ -194,6 +195,8 @@ type loss struct {
 	standing map[int]otherHalf
 	// reported are the transfers that restores of this chain's tags have listed.
 	reported map[transferName]bool
+	// listedFor has the slots of the tags whose restores have listed a transfer within one chain.
+	listedFor map[transferName][]view.Slot
 	// undone are the halves that other chains' restores have listed.
 	undone map[undoneHalf]bool
 	// receipts are of the transfers that began there later, and the outcomes of those that it had from others.

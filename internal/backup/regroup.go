@@ -95,7 +95,11 @@ func (s *source) install(ctx context.Context, rows kv.Batch, portions []command.
 			if !command.ValidRows(effects) {
 				return errMalformed
 			}
-			return use(chunk{actInstall, portion.Filter(effects), fileBytes})
+			rows := portion.Filter(effects)
+			if portion.Districts == 0 {
+				rows = command.WithoutTraces(rows)
+			}
+			return use(chunk{actInstall, rows, fileBytes})
 		})
 		if err != nil {
 			return err

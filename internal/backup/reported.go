@@ -6,6 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -15,6 +18,7 @@ import (
 // The operator puts right each transfer that the restore of a tag lists. If the tag's chain is then lost, its record of
 // that restore goes with it, and the chain's restore would list the same transfers as new. So before a tag is restored,
 // each listed transfer is reported to the chain of its other half, in whose feed the restore of a lost chain looks (B3).
+// If that is the tag's own chain, both slots get a listing, which a split takes along (B9).
 
 // reportedKey is never stored. Each removal of a field has one report.
 var reportedKey = []byte{kv.SpaceChain, 'y'}
@@ -29,7 +33,9 @@ func (h *tagHistory) report(ctx context.Context, c *cluster) error {
 	now := c.status.Load().Layout()
 	reports := make([]kv.Batch, c.ids())
 	for _, other := range h.others[h.reported:] {
-		if id := other.chain(now); id != now.ChainOf(command.SlotOfTag(h.tag)) && int(id) < len(reports) {
+		if id := other.chain(now); id == now.ChainOf(command.SlotOfTag(h.tag)) {
+			h.within = append(h.within, other)
+		} else if int(id) < len(reports) {
 			line, _ := json.Marshal(report{other.name.home, other.name.number})
 			reports[id].Add(kv.Op{Kind: kv.Delete, Key: reportedKey, Field: line})
 		}
@@ -43,6 +49,37 @@ func (h *tagHistory) report(ctx context.Context, c *cluster) error {
 		return nil
 	})
 	return errors.Join(append(failures, err)...)
+}
+
+// keepListings follows report.
+func (h *tagHistory) keepListings(ctx context.Context, c *cluster) error {
+	own, now, rows := command.SlotOfTag(h.tag), kv.Timestamp(time.Now().UnixMilli()), map[view.Slot]kv.Batch{}
+	for _, other := range h.within {
+		if other.delivered != nil {
+			other.slot, _ = other.delivered.HomeAmong(allSlots)
+		}
+		for _, slot := range []view.Slot{own, other.slot} {
+			more := rows[slot]
+			command.Listing{Origin: other.name.home, Number: other.name.number, Restored: own}.AddTo(&more, slot, now)
+			rows[slot] = more
+		}
+	}
+	h.within = nil
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(16)
+	for slot, listings := range rows {
+		group.Go(func() error {
+			chunks, err := inChunks(listings)
+			for i := 0; err == nil && i < len(chunks); i++ {
+				err = c.tellOwner(ctx, request{Action: actKeepListings, Slot: slot}, chunks[i])
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil && !errors.Is(err, errUnknown(actKeepListings)) { // A head of the release before keeps none.
+		return fmt.Errorf("noting them in their slots, for a later restore of this player's chain: %w", err)
+	}
+	return nil
 }
 
 func (c *cluster) sendReports(ctx context.Context, id view.ChainID, reports kv.Batch) error {
@@ -76,6 +113,12 @@ func areReports(rows kv.Batch) bool {
 
 // noteReports takes an entry of another chain than the lost one. A report may come before its transfer is listed.
 func (l *loss) noteReports(effects kv.Batch) {
+	for listing := range command.ListingsIn(effects) {
+		l.mu.Lock()
+		name := transferName{listing.Origin, listing.Number}
+		l.listedFor[name] = append(l.listedFor[name], listing.Restored)
+		l.mu.Unlock()
+	}
 	for op := range effects.Ops() {
 		var r report
 		if !isReport(op) || json.Unmarshal(op.Field, &r) != nil {
@@ -98,5 +141,9 @@ func (l *loss) markEarlierRestores() {
 			c.Undone = "both"
 		}
 		c.SameRestored = l.reported[half.name]
+		for _, restored := range l.listedFor[half.name] {
+			c.OtherRestored = c.OtherRestored || half.isIn(restored)
+			c.SameRestored = c.SameRestored || !half.isIn(restored)
+		}
 	}
 }

@@ -25,7 +25,8 @@ type step struct {
 	done    chan error
 }
 
-var steps = []action{actInspect, actSeal, actUnseal, actStartOver, actFill, actInstall, actRestoreTag, actSealTag, actFillTag, actReport, actRecall, actDeliver, actSettle, actErase, actTrustIDs}
+var steps = []action{actInspect, actSeal, actUnseal, actStartOver, actFill, actInstall, actRestoreTag, actSealTag, actFillTag, actCheckTag,
+	actReport, actKeepListings, actRecall, actDeliver, actSettle, actErase, actTrustIDs}
 
 var errNearlyFull = errors.New("nearly full")
 
@@ -51,6 +52,11 @@ type tagStep struct{ *step }
 
 func (s tagStep) Slot() view.Slot { return command.SlotOfTag(s.Tag) }
 
+// slotStep writes rows of one slot, which the chain must own likewise.
+type slotStep struct{ *step }
+
+func (s slotStep) Slot() view.Slot { return s.request.Slot }
+
 type sealedTagStep struct{ tagStep }
 
 func (sealedTagStep) Restores() {}
@@ -64,8 +70,10 @@ func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (reply
 	switch r.Action {
 	case actRestoreTag:
 		write = tagStep{s}
-	case actSealTag:
+	case actSealTag, actCheckTag:
 		write = sealedTagStep{tagStep{s}}
+	case actKeepListings:
+		write = slotStep{s}
 	}
 	if !s.isWellFormed() {
 		return reply{}, errMalformed
@@ -93,6 +101,10 @@ func (s *step) isWellFormed() bool {
 		return s.Backup == ""
 	case actReport:
 		return s.Backup == "" && areReports(s.rows)
+	case actKeepListings:
+		return s.Backup == "" && s.Slot < view.SlotCount && command.ValidRows(s.rows)
+	case actCheckTag:
+		return s.Backup == "" && len(s.Tag) > 0 && command.ValidRows(s.rows)
 	case actRestoreTag:
 		return s.Backup == "" && len(s.Tag) > 0 && s.RequestID != "" && command.ValidRows(s.rows)
 	case actSettle:
@@ -122,6 +134,10 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 	switch at := &s.answer.Restoration; {
 	case s.Action == actReport:
 		return s.rows, nil
+	case s.Action == actKeepListings:
+		return command.KeepListings(state, turn, s.Slot, s.rows), nil
+	case s.Action == actCheckTag:
+		return nil, command.CheckNotErased(state, s.Tag, s.rows)
 	case s.Action == actTrustIDs:
 		effects = command.ForgetBlindSpots(state, s.Cut)
 		s.answer.WasBlind = len(effects) > 0

@@ -66,8 +66,17 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	if err := h.tolerate(err, options); err != nil {
 		return nil, unchanged(err)
 	}
+	if err := h.checkNotErased(ctx, c, tombstone); isFinal(err) {
+		return nil, unchanged(fmt.Errorf("%s was not restored: %w", key, err))
+	} else if err != nil {
+		return nil, unchanged(fmt.Errorf("asking whether %s has been erased: %w", key, err))
+	}
 	if !options.DryRun {
-		if err := h.tolerate(h.report(ctx, c), options); err != nil {
+		err := h.report(ctx, c)
+		if !sealed {
+			err = errors.Join(err, h.keepListings(ctx, c))
+		}
+		if err := h.tolerate(err, options); err != nil {
 			return nil, unchanged(err)
 		}
 	}
@@ -78,20 +87,11 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 		return &h.Mended, nil
 	}
 
-	r := request{Action: actRestoreTag, Chain: id, Tag: tag, RequestID: h.requestID}
+	r := request{Action: actRestoreTag, Chain: id, Slot: slot, Tag: tag, RequestID: h.requestID}
 	if err = errTagTooLarge; !sealed && len(rows)+len(tombstone) <= snapshot.MaxChunkBytes {
-		err = c.persist(ctx, func(int) error { // The slot may move meanwhile, and the request ID with it.
-			id = c.status.Load().Layout().ChainOf(slot)
-			r.Chain = id
-			members := c.chain(id).Members
-			if len(members) == 0 {
-				return errNoMembers
-			}
-			return c.talk(ctx, members[0], func(l link) error {
-				_, err := l.call(r, slices.Concat(rows, tombstone))
-				return err
-			})
-		})
+		err = c.tellOwner(ctx, r, slices.Concat(rows, tombstone)) // The request ID moves with the slot.
+		id = c.status.Load().Layout().ChainOf(slot)
+		r.Chain = id
 	}
 	if errors.Is(err, errTagTooLarge) && !sealed {
 		err = cmp.Or(checkRoom(c.status.Load(), id, len(rows)), err)
@@ -111,10 +111,36 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 		if h.Unlisted = h.trace(ctx, s, c); h.Unlisted == nil {
 			h.Unlisted = h.readOthers(ctx, s, c)
 		}
-		h.Unlisted = cmp.Or(h.Unlisted, h.report(ctx, c))
+		h.Unlisted = cmp.Or(h.Unlisted, h.report(ctx, c), h.keepListings(ctx, c))
 		h.readRuns(ctx, s, options.To.IsZero())
 	}
 	return &h.Mended, nil
+}
+
+// checkNotErased takes the tag's tombstone at the cut. If the head is of a release that cannot be asked, the logs that were read must do.
+func (h *tagHistory) checkNotErased(ctx context.Context, c *cluster, tombstone kv.Batch) error {
+	err := c.tellOwner(ctx, request{Action: actCheckTag, Slot: command.SlotOfTag(h.tag), Tag: h.tag}, tombstone)
+	if !errors.Is(err, errUnknown(actCheckTag)) {
+		return err
+	} else if err := command.CheckNotErased(h.excerpt.State(), h.tag, tombstone); err != nil && h.Settings.Cluster == c.settings.Cluster {
+		return final(err)
+	}
+	return nil
+}
+
+// tellOwner sends a request to the head of the chain that has its Slot, which may move meanwhile.
+func (c *cluster) tellOwner(ctx context.Context, r request, rows kv.Batch) error {
+	return c.persist(ctx, func(int) error {
+		r.Chain = c.status.Load().Layout().ChainOf(r.Slot)
+		members := c.chain(r.Chain).Members
+		if len(members) == 0 {
+			return errNoMembers
+		}
+		return c.talk(ctx, members[0], func(l link) error {
+			_, err := l.call(r, rows)
+			return err
+		})
+	})
 }
 
 // isSealedFor gives the restore of another large tag a few seconds to end.
@@ -148,6 +174,7 @@ type tagHistory struct {
 	restored  bool
 	others    []otherHalf // one for each crossing
 	reported  int         // how many of those the other chains have been told of
+	within    []otherHalf // those of the reported ones that are in the tag's own chain, until their listings are stored
 	later     [][]File
 	runsSince []uuid.UUID // the slot's restores since the cut, until readRuns has taken them
 

@@ -76,6 +76,10 @@ const (
 
 	// actReport is followed by Size bytes of reports, which the head logs: see reported.go.
 	actReport action = "report"
+	// actKeepListings is followed by Size bytes of a Slot's listings, which the head stores: see command.Listing.
+	actKeepListings action = "keep-listings"
+	// actCheckTag is followed by a Tag's tombstone in a backup, and is refused if the tag has been erased since. It changes nothing.
+	actCheckTag action = "check-tag"
 	// actRecall asks a Transfer's away chain for its Outcome, and is followed by the parcel.
 	actRecall action = "recall"
 	// actDeliver runs the away half of a Transfer from a sealed chain to itself, and gets its Outcome.
@@ -115,6 +119,7 @@ type request struct {
 	Piece     bool           `json:"piece,omitempty"`
 	Hold      time.Duration  `json:"hold,omitempty"`
 	Tag       []byte         `json:"tag,omitempty"`
+	Slot      view.Slot      `json:"slot,omitempty"`
 	RequestID string         `json:"request_id,omitempty"`
 	Origin    view.ChainID   `json:"origin,omitempty"`
 	Transfer  command.Serial `json:"transfer,omitempty"`

@@ -22,6 +22,23 @@ const traceHeaderLen = digestLen + 1 + 3*2
 
 func (r receipt) isTrace() bool { return r[digestLen] == receiptTrace }
 
+func storesTrace(op kv.Op) bool {
+	return op.Kind == kv.Put && op.Key[0] == kv.SpaceTimed && len(op.Value) > digestLen && receipt(op.Value).isTrace()
+}
+
+// WithoutTraces is for rows that go to another cluster's chains, whose numbers and serials a trace would be taken for.
+// It turns each trace into its removal, so no chunk of a restore becomes empty, and one that an earlier release began can go on.
+func WithoutTraces(rows kv.Batch) kv.Batch {
+	kept := make(kv.Batch, 0, len(rows))
+	for op := range rows.Ops() {
+		if storesTrace(op) {
+			op.Kind, op.Value = kv.Delete, nil
+		}
+		kept.Add(op)
+	}
+	return kept
+}
+
 func (x *execution) leaveTraces(t *transfer) {
 	others := digest(t.packOtherParts())
 	trace := append(append(make([]byte, 0, 128), others[:]...), receiptTrace)
@@ -49,7 +66,7 @@ func InnerIn(effects kv.Batch) iter.Seq[Inner] {
 			return
 		}
 		for op := range effects.Ops() {
-			if op.Kind != kv.Put || op.Key[0] != kv.SpaceTimed || len(op.Value) <= traceHeaderLen || !receipt(op.Value).isTrace() {
+			if !storesTrace(op) || len(op.Value) <= traceHeaderLen {
 				continue
 			}
 			number := func(i int) uint16 { return binary.BigEndian.Uint16(op.Value[digestLen+1+2*i:]) }

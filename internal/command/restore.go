@@ -171,22 +171,30 @@ func SlotOfTag(name []byte) view.Slot {
 	return view.SlotOf(slices.Concat([]byte("{"), name, []byte("}")))
 }
 
-// mayRestore is false if the restore has run before, or has to fail.
-func (x *execution) mayRestore(t tag, requestID string, rows kv.Batch) bool {
-	receiptKey, tombstone := appendReceiptKey(nil, t.slot, []byte(requestID)), tombstoneKey(xxhash.Sum64(t.name))
-	if _, done := x.state.Get(receiptKey, nil); done {
-		return false
-	}
-	erasure := uint64(0)
+// CheckNotErased returns an error if a tag has been erased since the backup whose rows these are.
+func CheckNotErased(state kv.Reader, name []byte, rows kv.Batch) error {
+	tombstone, erasure := tombstoneKey(xxhash.Sum64(name)), uint64(0)
 	for op := range rows.Ops() {
 		if bytes.Equal(op.Key, tombstone) {
 			erasure = storedNumber(op.Value, true)
 		}
 	}
+	if storedNumber(state.Get(tombstone, nil)) > erasure {
+		return errErasedSince
+	}
+	return nil
+}
+
+// mayRestore is false if the restore has run before, or has to fail.
+func (x *execution) mayRestore(t tag, requestID string, rows kv.Batch) bool {
+	receiptKey := appendReceiptKey(nil, t.slot, []byte(requestID))
+	if _, done := x.state.Get(receiptKey, nil); done {
+		return false
+	}
 	switch {
 	case expired(x.state, receiptKey):
 		x.fail(errIDExpired)
-	case storedNumber(x.state.Get(tombstone, nil)) > erasure:
+	case CheckNotErased(x.state, t.name, rows) != nil:
 		x.fail(errErasedSince)
 	case x.hasTransfersFrom(t.name): // Its settlement would pay for goods that the restore has put back.
 		x.fail(ErrTagBusy)

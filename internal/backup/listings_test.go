@@ -1,0 +1,84 @@
+package backup_test
+
+import (
+	"errors"
+	"maps"
+	"testing"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+)
+
+// B9
+//
+//ci:long
+func TestASplitKeepsWhatAPlayersRestoreHasListed(t *testing.T) {
+	const ann, cat, bob, dan = "{b}coins", "{c}coins", "{a}coins", "{d}coins" // The split takes Bob and Dan.
+	ctx, s := clustertest.Context(t), startInPairs(t, 1)
+	s.commit(client.NewTxn().Set(ann, "100"))
+	s.commit(client.NewTxn().Set(cat, "100"))
+	dir := s.backUp()
+	must(t, errors.Join(s.store.Transfer(ctx, gift("from-ann", ann, bob, 1)), s.store.Transfer(ctx, gift("to-dan", cat, dan, 1))))
+	for _, player := range []string{ann, dan} {
+		_, err := backup.RestoreTag(ctx, s.options(), dir, player)
+		must(t, err)
+	}
+	must(t, s.store.Transfer(ctx, gift("later", ann, bob, 1)))
+	s.reshape(2, func() {})
+	s.loseOnly(0)
+
+	mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, 0, nil)
+	must(t, err)
+	got := map[string][2]bool{}
+	for _, c := range mended.Crossings {
+		got[c.ID] = [2]bool{c.SameRestored, c.OtherRestored}
+	}
+	if want := map[string][2]bool{"from-ann": {true, false}, "to-dan": {false, true}, "later": {}}; !maps.Equal(got, want) {
+		t.Errorf("it lists %+v", mended.Crossings)
+	}
+}
+
+// B7. The gift ran within the first cluster's chain 0, and the second cluster's chain 0 has never had a transfer.
+//
+//ci:long
+func TestNoTransferOfAnEarlierClusterIsListed(t *testing.T) {
+	const ann, bob = "{b}coins", "{c}coins" // Of four chains, they are in the first two.
+	s := startInPairs(t, 1)
+	s.commit(client.NewTxn().Set(ann, "100"))
+	must(t, s.store.Transfer(clustertest.Context(t), gift("gift", ann, bob, 1)))
+	dir := s.backUp()
+	s.KillAll()
+
+	s = startInPairs(t, 2)
+	_, err := backup.Restore(clustertest.Context(t), s.options(), dir)
+	must(t, err)
+	dir = s.backUp()
+	eventually(t, "the managers have heard that the restore is over", func() bool {
+		_, err := s.picket("chain", "split", "0")
+		return err == nil
+	})
+	s.reshape(3, func() {})
+	s.loseOnly(0)
+	mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, 0, nil)
+	must(t, err)
+	s.expectUndone(mended, nil)
+	s.expectNumber(ann, 99)
+	s.expectNumber(bob, 1)
+}
+
+func TestACheckSaysThatAnErasedPlayerCannotBeRestored(t *testing.T) {
+	s := start(t, withChains(1))
+	s.commit(client.NewTxn().Set(anns, "100"))
+	dir, check := s.backUp(), s.options()
+	check.DryRun = true
+	_, err := backup.RestoreTag(clustertest.Context(t), check, dir, anns)
+	must(t, err)
+	_, err = s.store.EraseTag(clustertest.Context(t), anns)
+	must(t, err)
+	for range 2 {
+		_, err = backup.RestoreTag(clustertest.Context(t), check, dir, anns)
+		expectError(t, err, "erased since")
+		check.Network = ignorant{check.Network, "check-tag"}
+	}
+}
