@@ -45,3 +45,33 @@ func TestAChainThatIsLostAfterAMergeKeepsItsOwnRecentChanges(t *testing.T) {
 		t.Errorf("the erased player is back: %v", err)
 	}
 }
+
+// X2. The split copies the tombstones of players who stay, and the merge brings them back to a chain that has lost those erasures.
+//
+//ci:long
+func TestALostErasureStrikesOutNothingNewAfterAMerge(t *testing.T) {
+	const ann, cat = "{b}coins", "{c}coins"
+	s := startInPairs(t, 1)
+	s.commit(client.NewTxn().Set(cat, "100"))
+	monday := s.backUp()
+	for _, player := range []string{"{f}", cat, ann} {
+		_, err := s.store.EraseTag(clustertest.Context(t), player)
+		must(t, err)
+	}
+	s.reshape(2, func() {})
+	s.loseOnly(0)
+	_, err := backup.RestoreChain(clustertest.Context(t), s.options(), monday, 0, []string{ann})
+	must(t, err)
+	s.awaitOwnNodes()
+	buy := func(player string) { s.commit(client.NewTxnWithID("order").IncrBy(player, 5)) }
+	buy(ann)
+	buy(cat)
+	tuesday := s.backUp()
+	s.reshape(1, func() {})
+	for player, coins := range map[string]int64{ann: 5, cat: 105} {
+		buy(player)
+		_, err = backup.RestoreTag(clustertest.Context(t), s.options(), tuesday, player)
+		must(t, err)
+		s.expectNumber(player, coins)
+	}
+}

@@ -39,6 +39,7 @@ func (l *loss) noteMove(other view.ChainID, effects kv.Batch) {
 		l.untraced = append(l.untraced, acquired.Move.Slots)
 	}
 	l.inherited.noteHandOver(effects)
+	l.erasures.Note(effects, l.slots())
 }
 
 // noteTrace is for a transfer of which the lost chain has one slot.

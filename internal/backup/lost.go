@@ -219,6 +219,7 @@ type loss struct {
 	// inherited is what is left of the transfers that other chains ran in its slots.
 	inherited inheritance
 	sales     sales
+	erasures  command.LostErasures
 	// untraced are slots that have left the chain without a trace of each of its inner transfers.
 	untraced []view.Range
 	// hasErased is set once this run has seen to that, in a chain that was still sealed.
@@ -720,6 +721,9 @@ func (l *loss) complete(ctx context.Context, f *filler) error {
 		if err := f.add(ctx, receipts, false); err != nil {
 			return err
 		}
+	}
+	if err := l.keepErasures(ctx, f); err != nil {
+		return err
 	}
 	if err := l.rerunAwayHalves(ctx, f); err != nil {
 		return err

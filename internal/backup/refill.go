@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -57,6 +58,18 @@ func (l *loss) ownChunks(ctx context.Context, id view.ChainID, use func(chunk) e
 		}
 		return use(chunk{actInstall, ofSlots, fileBytes})
 	})
+}
+
+// keepErasures gives the chain what moves have spread of the erasures that it has lost.
+func (l *loss) keepErasures(ctx context.Context, f *filler) error {
+	if l.cluster.settings.FirstChains == 0 {
+		return nil
+	}
+	chunks, err := inChunks(l.erasures.Rows(time.Now()))
+	for i := 0; err == nil && i < len(chunks); i++ {
+		err = f.send(ctx, actInstall, chunks[i], false)
+	}
+	return err
 }
 
 // unordered is in no log. It begins the feed of a chain that a split made, if that no longer knows where its keys' older changes are.

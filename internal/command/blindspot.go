@@ -59,6 +59,20 @@ func ForgetBlindSpots(state kv.Reader, until string) (removals kv.Batch) {
 	return removals
 }
 
+// mergeBlindSpot takes another chain's row, or its removal. A blind spot ends for the whole cluster, so that holds here too.
+func (x *execution) mergeBlindSpot(op kv.Op) {
+	if len(op.Field) < blindSpotLen { // The other chain cannot tell whether this one has any.
+		return
+	}
+	x.draft.add(op)
+	hasAny := kv.Op{Kind: kv.Delete, Key: horizonKey, Field: blindField}
+	eachBlindField(x.state, func([]byte) bool {
+		hasAny.Kind = kv.Put
+		return false
+	})
+	x.draft.add(hasAny)
+}
+
 func eachBlindField(state kv.Reader, yield func(field []byte) bool) {
 	state.Fields(horizonKey, blindField, func(field, _ []byte) bool {
 		return bytes.HasPrefix(field, blindField) && (len(field) < blindSpotLen || yield(field))

@@ -78,6 +78,8 @@ func (x *execution) mergeShared(op kv.Op) {
 		if len(op.Value) != recountStampLen { // The other chain has yet to count some of its hashes (E5).
 			x.draft.add(kv.Op{Kind: kv.Delete, Key: recountKey})
 		}
+	case bytes.Equal(op.Key, horizonKey) && bytes.HasPrefix(op.Field, blindField):
+		x.mergeBlindSpot(op)
 	case op.Kind != kv.Put:
 	case op.Key[0] == kv.SpaceTombstone:
 		x.raiseNumber(op.Key, nil, op.Value)
@@ -86,8 +88,6 @@ func (x *execution) mergeShared(op kv.Op) {
 	case bytes.Equal(op.Field, erasuresField):
 		// A receipt is compared only with the tombstones of its own slot. So it is enough that the count never falls for any slot (X2).
 		x.raiseNumber(horizonKey, erasuresField, op.Value)
-	case bytes.HasPrefix(op.Field, blindField):
-		x.draft.add(op)
 	case len(op.Field) == 0 && parseHorizon(op.Value).After(Horizon(x.state)):
 		for op := range RaiseHorizon(parseHorizon(op.Value)).Ops() {
 			x.draft.add(op)

@@ -1,0 +1,29 @@
+package command
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+func slotsOfTag(tag string) view.Range {
+	return view.Range{First: SlotOfTag([]byte(tag)), Last: SlotOfTag([]byte(tag))}
+}
+
+// B10
+func TestABlindSpotThatHasEndedIsNotInstalled(t *testing.T) {
+	old, d := newDB(t), newDB(t)
+	began := BlindSpotRows([]BlindSpot{{Home: slotsOfTag("a"), Away: allSlots}})
+	old.state.Apply(began)
+	d.state.Apply(BlindSpotRows([]BlindSpot{{Home: slotsOfTag("b"), Away: allSlots}}))
+	d.state.Apply(InstallRestored(d.state, kv.Turn{}, Portion{Slots: allSlots}.Filter(slices.Concat(began, ForgetBlindSpots(old.state, "")))))
+	for home, want := range map[string]string{"{a}": "+PENDING", "{b}": "-IDEXPIRED"} {
+		d.do("SET", home, "1")
+		if got := string(d.append(nil, toArgs("TRANSFER", home, "gift", "NOWAIT", "4", "GIVE", home, "{c}", "1"))); !strings.HasPrefix(got, want) {
+			t.Errorf("a transfer from %s gets %q", home, got)
+		}
+	}
+}
