@@ -134,6 +134,7 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 	}
 	if c.Chain != nil {
 		fmt.Printf(lostChain, did, *c.Chain, instant(m.AsOf), len(m.Erased))
+		printFunctions(m)
 	} else {
 		fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(m.AsOf))
 		if listed != fmt.Sprint(m.Crossings, m.Unlisted, m.Back, m.StillUndone) {
@@ -231,6 +232,14 @@ func printCrossings(m *backup.Mended) {
 			"they may know of more transfers. So this chain does not open before them, unless --partial is given.\n", m.AlsoLost)
 	}
 	printBlindSpots(m.BlindSpots)
+}
+
+func printFunctions(m *backup.Mended) {
+	if !m.FunctionsAsOf.IsZero() {
+		fmt.Printf("The cluster's functions come from a node's copy of %s. Load any later library again.\n", instant(m.FunctionsAsOf))
+	} else if m.HasFunctions {
+		fmt.Println("The cluster's functions are of the restored time too, since no node that answered has newer ones. Load any later library again.")
+	}
 }
 
 func printUnpaid(parts []backup.Unpaid) {

@@ -12,7 +12,7 @@ import (
 // unaudited are the requests that would flood the log: mere questions, and the steps of an action whose start is logged.
 // Every other request is logged, so a new one cannot be forgotten.
 var unaudited = []action{
-	actPosition, actChanges, actOldest, actHeads, actManagers, actInspect, actRecall, actCheckTag,
+	actPosition, actChanges, actOldest, actHeads, actManagers, actFunctions, actInspect, actRecall, actCheckTag,
 	actRelease, actArchived, actFill, actInstall, actFillTag, actStandBy, actReport, actKeepListings, actDeliver, actSettle,
 }
 

@@ -58,6 +58,9 @@ type Mended struct {
 	// AlsoLost are other chains that are lost, and not yet being restored. The list is whole only if
 	// they too are restored from this archive: should their disks come back, they may have had more.
 	AlsoLost []view.ChainID
+	// HasFunctions says that the chain stores the cluster's. FunctionsAsOf is set if they come from a node's later copy.
+	HasFunctions  bool
+	FunctionsAsOf time.Time
 	// Waits says that the chain has all its rows, and stays sealed because of those.
 	Waits bool
 	// Opened are the chains that had waited for this one. StillSealed are others whose restore is unfinished.

@@ -1,8 +1,12 @@
 package backup_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"maps"
+	"net"
+	"strings"
 	"testing"
 
 	"github.com/tallow-arcade/picket/client"
@@ -67,6 +71,24 @@ func TestNoTransferOfAnEarlierClusterIsListed(t *testing.T) {
 	s.expectNumber(bob, 1)
 }
 
+// outdated is ignorant, with refusals in the very words of a release that lacks the action.
+type outdated struct{ ignorant }
+
+func (o outdated) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := o.ignorant.Dial(ctx, addr)
+	return outdatedConn{conn, o.action}, err
+}
+
+type outdatedConn struct {
+	net.Conn
+	action string
+}
+
+func (c outdatedConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	return copy(b, bytes.ReplaceAll(b[:n], []byte(strings.ToUpper(c.action)), []byte(c.action))), err
+}
+
 func TestACheckSaysThatAnErasedPlayerCannotBeRestored(t *testing.T) {
 	s := start(t, withChains(1))
 	s.commit(client.NewTxn().Set(anns, "100"))
@@ -79,6 +101,6 @@ func TestACheckSaysThatAnErasedPlayerCannotBeRestored(t *testing.T) {
 	for range 2 {
 		_, err = backup.RestoreTag(clustertest.Context(t), check, dir, anns)
 		expectError(t, err, "erased since")
-		check.Network = ignorant{check.Network, "check-tag"}
+		check.Network = outdated{ignorant{check.Network, "check-tag"}}
 	}
 }

@@ -220,6 +220,8 @@ type loss struct {
 	inherited inheritance
 	sales     sales
 	erasures  command.LostErasures
+	// catalog is set if it is newer than that in the files.
+	catalog []byte
 	// untraced are slots that have left the chain without a trace of each of its inner transfers.
 	untraced []view.Range
 	// hasErased is set once this run has seen to that, in a chain that was still sealed.
@@ -305,6 +307,7 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 	}
 	slices.Sort(l.inner)
 	l.listUnpaid()
+	l.findNewerFunctions(ctx)
 	return l.rehearse(ctx)
 }
 
@@ -721,6 +724,9 @@ func (l *loss) complete(ctx context.Context, f *filler) error {
 		if err := f.add(ctx, receipts, false); err != nil {
 			return err
 		}
+	}
+	if err := l.keepNewerFunctions(ctx, f); err != nil {
+		return err
 	}
 	if err := l.keepErasures(ctx, f); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/server/functions"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
@@ -41,7 +42,7 @@ type Replica interface {
 // Serve answers one connection from a command. replicaOf returns nil for a chain that the node lacks.
 // Snapshots go out at the given pace.
 func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store, pace *pacer.Stream, logger *slog.Logger, managers []string,
-	clock *timeofday.Clock, replicaOf func(view.ChainID) Replica) error {
+	clock *timeofday.Clock, libraries *functions.Store, replicaOf func(view.ChainID) Replica) error {
 	var staged stagedTag
 	defer staged.drop()
 	for {
@@ -68,6 +69,8 @@ func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store,
 			err = acceptTime(clock, r)
 		case r.Action == actManagers:
 			answer.Managers = managers
+		case r.Action == actFunctions:
+			answer.Functions = libraries.Copy()
 		case r.Action == actHeads:
 			answer, err = logEnds(r.Chains, replicaOf, Replica.LogEnd)
 		case r.Action == actHold:

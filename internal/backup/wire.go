@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/server/functions"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -45,6 +46,9 @@ const (
 
 	// actManagers asks where the node finds them. It names no chain.
 	actManagers action = "managers"
+
+	// actFunctions asks for the node's copy of them. It names no chain.
+	actFunctions action = "functions"
 
 	// actPurge has the node rewrite its files without deleted data. It names no chain.
 	actPurge action = "purge"
@@ -143,6 +147,7 @@ type reply struct {
 	Forgotten   bool            `json:"forgotten,omitempty"`
 	Next        []byte          `json:"next,omitempty"`
 	Managers    []string        `json:"managers,omitempty"`
+	Functions   *functions.Copy `json:"functions,omitempty"`
 	// Time is the node's at the end of a hold, if it has one that it trusts. Earlier releases do not say.
 	Time timeRange `json:"time,omitzero"`
 	// Awaits are the lost chains for which a restored one stays sealed.

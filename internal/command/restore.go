@@ -19,7 +19,7 @@ import (
 
 // This is what a restore of one chain or one tag needs to know of the layout (B3, B4).
 
-// Excerpt follows part of a chain's state: its outbox, escrow, inboxes and Restoration, and one tag if it is given one.
+// Excerpt follows part of a chain's state: its outbox, escrow, inboxes, catalog and Restoration, and one tag if it is given one.
 type Excerpt struct {
 	tag    []byte
 	state  *kv.Memory
@@ -39,7 +39,7 @@ func (e *Excerpt) Apply(effects kv.Batch) {
 	tombstone := tombstoneKey(xxhash.Sum64(e.tag))
 	for op := range effects.Ops() {
 		if bytes.Equal(op.Key, outboxKey) || bytes.Equal(op.Key, labelsKey) || isInbox(op.Key) || bytes.Equal(op.Key, tombstone) || isOfTag(op.Key, e.tag) ||
-			bytes.Equal(op.Key, escrowKey) || bytes.Equal(op.Key, restorationKey) || e.sought[string(op.Key)] {
+			bytes.Equal(op.Key, escrowKey) || bytes.Equal(op.Key, restorationKey) || bytes.Equal(op.Key, catalogKey) || e.sought[string(op.Key)] {
 			kept.Add(op)
 		} else if op.Key[0] == kv.SpaceChain { // The effects may be of many entries, and TenureIn finds only the first.
 			var row kv.Batch
@@ -58,6 +58,19 @@ func isOfTag(key, tag []byte) bool {
 
 // State returns what it has kept.
 func (e *Excerpt) State() kv.Reader { return e.state }
+
+// Catalog returns the stored functions, or nil.
+func (e *Excerpt) Catalog() []byte {
+	catalog, _ := e.state.Get(catalogKey, catalogField)
+	return catalog
+}
+
+// CatalogRows returns the effects that store other functions.
+func CatalogRows(catalog []byte) (rows kv.Batch) {
+	rows.Add(kv.Op{Kind: kv.Put, Key: catalogKey, Value: CatalogVersion(catalog)})
+	rows.Add(kv.Op{Kind: kv.Put, Key: catalogKey, Field: catalogField, Value: catalog})
+	return rows
+}
 
 // Outcome returns that of a transfer which the inbox still has, or nil.
 func (e *Excerpt) Outcome(origin view.ChainID, number Serial) (outcome []byte) {

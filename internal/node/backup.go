@@ -25,7 +25,7 @@ func (n *node) serveOperator(c *cluster, conn net.Conn) error {
 	if n.operators.Add(1) > maxOperators {
 		return errors.New("too many backups, restores and verifications at once")
 	}
-	return backup.Serve(n.ctx, conn, caller, n.store, n.backups, n.Logger, n.session.Managers(), &n.clock, func(id view.ChainID) backup.Replica {
+	return backup.Serve(n.ctx, conn, caller, n.store, n.backups, n.Logger, n.session.Managers(), &n.clock, n.server.Functions(), func(id view.ChainID) backup.Replica {
 		if r := c.replica(id); r != nil {
 			return r
 		}
