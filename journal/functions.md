@@ -69,5 +69,5 @@ One run on five nodes with two replicas, without load.
 - **Mended:** once its library had grown, the repeat of an applied TXN of 40 calls got the final `ERR request exceeds maximum
   allowed size`. That error now travels in the source's place, so the receipt is found first.
 - **Open:** [the waits of a long pipeline add up](bugs/fcall-waits-add-up.md).
-- `restore --chain 0` takes every chain back to the backup's code. The manual now says so.
+- `restore --chain 0` took every chain back to the backup's code. It now [takes a node's copy](bugs/restore_rolls_back_functions.md).
 - **Not tried:** regions, TLS, and functions with expiry, a full disk or damage.

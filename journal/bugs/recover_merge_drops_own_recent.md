@@ -1,14 +1,11 @@
-# A chain that is lost just after a merge goes back to the last cut in all its slots, although the archive has its own slots' later writes
+# A chain that was lost just after a merge lost its own recent changes
 
-Scripts: `recover_merge_drops_own_recent`. **Open.**
+Scripts: `recover_merge_drops_own_recent`. **Fixed.**
 
-- **Found by** independent testing of `07516e4a`, in its part `recover`.
-- **How it showed.** Promise (docs/backup.md): "The chain comes back as far as the archive goes. With a running archive, that is
-  about a second before the loss." The limit that is given is only for "slots that the lost chain has gained since the cut".
-  Steps: an archive runs. After its cut, Ann in chain 0 buys 500 coins, and Eve in chain 0 is erased. A round of recent changes
-  stores both. Chain 1 is merged into chain 0, which loses its disks before the next round (--recent-every=6s only widens that
-  second). Expected: Ann has her coins, and Eve stays erased. What comes: the purchase is gone, and Eve is back. The printed time
-  is that of the cut. --control: no merge.
-- **Cause.** By reading: `investigate` (lost.go) discards all of `s.recent` if the chain is `scattered`.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/recover_merge_drops_own_recent.py`, which is expected to fail.
+- **Found by** independent testing of `07516e4a`, in its part on backup and restore.
+- **How it showed.** The archive had a purchase and an erasure in the chain's old slots. After the restore the purchase was gone, and the player was back.
+- **Cause.** `investigate` dropped all recent changes if any slot had to come from another chain's files, so that the rows were of one instant.
+- **Fix.** Only the gained slots go back to the cut (B8). The chain's own recent changes are surveyed like another chain's log, so each transfer between the two kinds of slot is listed, and its ID stays spent.
+  The unfinished merge's copy is left out, since its inboxes would pass undone deliveries off as done.
+- **Test.** `TestAChainThatIsLostAfterAMergeKeepsItsOwnRecentChanges` and `TestMoneyAddsUpAfterRandomMovesAndALoss` in `internal/backup`.
+- **Cost.** Those transfers need compensating, where both halves used to be lost. The printed time is still the cut's.

@@ -1,17 +1,11 @@
-# After `restore --chain`, a repeat of a sale says DONE, but one payee is never paid, and is not listed
+# After `restore --chain`, a sale said `DONE` while a payee was neither paid nor listed
 
-Scripts: `recover_sale_done_payee_unpaid`. **Open.**
+Scripts: `recover_sale_done_payee_unpaid`. **Fixed.**
 
-- **Found by** independent testing of `07516e4a`, in its part `recover`.
-- **How it showed.** This is the README's known issue, second case. Promise 6 (docs/promises.md): "A transfer takes effect on all
-  its sides once, or on none". docs/transfers.md: DONE means "all sides have their goods". docs/backup.md: a transfer with further
-  payees "has a line for its away half and for each payee". Steps: buyer, seller and smith are in chains 0, 1 and 2. After a
-  backup the smith's chain goes down, and a sale pays the seller, and waits for the smith. Chain 0 loses its disks, the smith's
-  chain returns, and chain 0 is restored. Expected: the smith is paid, or has a line in the list, or the repeat does not say DONE.
-  What comes: only the seller is listed, and the repeat says DONE. --ended: the smith is in the buyer's chain, and the sale has
-  ended well before the loss. The known issue speaks only of sales that were under way, but the same comes. --control: the smith's
-  chain stays up.
-- **Cause.** By reading: Nothing in a surviving slot names a sale's other parts, so a payee in the lost chain is neither paid nor
-  listed. See [the first account](backup_sale_ends_in_part.md).
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/recover_sale_done_payee_unpaid.py`, which is expected to fail.
+- **Found by** independent testing of `07516e4a`, in its part on backup and restore.
+- **How it showed.** A sale began after the backup and paid the seller in another chain. A further payee was in the lost chain, or had not been reached. Only the seller's part was listed.
+- **Cause.** A delivery's entry said nothing of the sale's other parts, and neither did a trace.
+- **Fix.** Each delivery of a sale logs the whole request, and each trace has the slots of all parts (B11). The restore lists every part that no chain has as `UNPAID`,
+  with its steps, or with its slot if only a trace is left. `07516e4a` passes over both, so no new format is needed. Sales that a head of that release delivered have no such record.
+- **Test.** `TestARestoreListsEveryPartOfALaterSale`, `TestATraceNamesTheOtherPartsOfItsSale` and `TestMoneyAddsUpAfterRandomMovesAndALoss` in `internal/backup`.
+- **Cost.** Each delivery of a transfer with further payees logs the request's bytes once more. Other transfers pay nothing. The home's key names are thereby in the payees' logs, until those age out or are purged.

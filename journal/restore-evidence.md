@@ -1,0 +1,44 @@
+# What a lost chain's restore goes by
+
+**The problem.** Independent testing of `07516e4a` found that a restore tore sales, dropped archived writes after a merge, and listed
+transfers twice. In each, it needed a fact that was only in the lost log, or in a log that had not moved with its slot.
+
+## Options
+
+These were reasoned, and only the last was built.
+
+| Option | For | Against |
+|---|---|---|
+| A row in its slot for each half of every transfer, with all parts' steps. The list is the rows with no partner | No serials are compared, and about 1,000 lines go | A few hundred bytes for each half, for as long as a backup is to be usable. Erasure must strike the steps. It needs a new format, and every older backup would then need `--partial`, or the old code would stay as well |
+| Refuse each doubtful case without `--partial` | Little code | A sale is common, so every restore would be partial |
+| **Record just the missing facts, where `07516e4a` ignores them** | It works in a mixed cluster and after a roll-back. Plain transfers cost no more | Serials are still compared |
+
+The facts are: a sale's request in each of its deliveries' entries; its parts' slots in each trace, in 16 bytes that were zero;
+and a row in both slots for each inner transfer that a tag's restore has listed.
+
+## A verdict that only a payee has
+
+Always listing the away half would be simplest, but nearly every such half can run again, and the operator would compensate for nothing.
+Running it and listing a failure afterwards would hide the line from `--check`, and from a second run. So the command rehearses it first.
+
+## A horizon for each range
+
+A restore raises the chain's horizon to the present, and a merge spreads that to slots that were never lost. This is [still open](bugs/recover_merge_expires_fresh_ids.md).
+
+- **Keep the horizon, and exempt the other slots.** Unsafe beside `07516e4a`, whose moves drop every receipt below the horizon and leave the exemption standing. A repeat would pay twice.
+- **Answer from any receipt that is still there.** Safe, but an ID that was never applied is still refused, and `purge` could no longer take the horizon to say which replies are gone.
+- **Leave the horizon, and store a time for each restored range.** Sound, but `07516e4a` would not refuse those IDs, so it needs a format level.
+
+## The model test
+
+`TestMoneyAddsUpAfterRandomMovesAndALoss` makes random gifts and sales, splits and merges, takes a backup or an archive, and loses one chain.
+It compensates just the listed lines and repeats every request. Each wallet must then be as if nothing had been lost, and the chain's feed must rebuild its wallets,
+unless a split made the chain and the feed refuses with `BADCURSOR`. `-first-seed` and `-seeds` try more seeds.
+Its payments come one at a time, so none is pending at a cut. Nor does it lose two chains, or restore a tag.
+
+Its first form put pairs of replicas on six nodes. Retired chains took up nodes too, so 4 of 40 seeds never got a chain that could be lost alone. Each chain now has a node of its own.
+
+## What cannot be mended
+
+A restore still undoes only its side of a later transfer. The other player may have spent the goods, and the restored one may lack them, so neither undoing
+nor redoing the other half is always possible. It is listed. And nothing can check `trust-ids`, since the IDs that it vouches for are the ones that were lost.
