@@ -26,8 +26,18 @@ Running it and listing a failure afterwards would hide the line from `--check`, 
 A restore raises the chain's horizon to the present, and a merge spreads that to slots that were never lost. This is [still open](bugs/recover_merge_expires_fresh_ids.md).
 
 - **Keep the horizon, and exempt the other slots.** Unsafe beside `07516e4a`, whose moves drop every receipt below the horizon and leave the exemption standing. A repeat would pay twice.
+  For instance: this release merges healthy slots in and exempts them; under an old head they split off and come back without their receipts. The horizon stands still for a day after a restore, so comparing it shows nothing.
+- **Also void the exemption when the chain's tenure changes.** That ends this case. But the exemption is made as a move ends, and must then know that no old head installed any of the copy.
+  Nor could it be carried into a restore to fewer chains, which is half of the bug.
 - **Answer from any receipt that is still there.** Safe, but an ID that was never applied is still refused, and `purge` could no longer take the horizon to say which replies are gone.
 - **Leave the horizon, and store a time for each restored range.** Sound, but `07516e4a` would not refuse those IDs, so it needs a format level.
+
+The last was drafted, and never compiled or run, since a new level ends roll-back and this bug only refuses. Its design:
+
+1. The request that opens a restored chain names the slots that it may have served (`reachOf`), also in `openOthers`.
+2. From the new level, the head then leaves the horizon alone, and adds the range and the time to a list in a field `'l'` of the horizon's key.
+3. `expired` also refuses a UUIDv7 that is older than an item whose range has its slot. That is one more lookup for each such request, in a key that is in memory.
+4. `mergeShared` joins two chains' lists, and drops the items that the horizon has passed. `HorizonIn` counts the latest item, so B9 stays as cautious as it is.
 
 ## The model test
 

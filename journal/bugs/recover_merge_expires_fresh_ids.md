@@ -9,5 +9,5 @@ Scripts: `recover_merge_expires_fresh_ids`. **Open.**
   and restored into one chain. The old cluster's chains are merged too. Expected: the repeat gets its first reply in both. What
   comes: IDEXPIRED, for an ID that is ten seconds old. --control: chain 0 is never lost.
 - **Cause.** By reading: `mergeShared` keeps the higher horizon for all slots.
-- **Fix.** It needs a horizon for each restored range, and so a new format level. [Two ways without one](../restore-evidence.md#a-horizon-for-each-range) are unsafe or partial.
+- **Fix.** It needs a horizon for each restored range, and so a new format level. [Three ways without one](../restore-evidence.md#a-horizon-for-each-range) are unsafe or partial.
 - **Test.** `test/known/recover_merge_expires_fresh_ids.py`, which is expected to fail.
