@@ -38,6 +38,8 @@ type Verdict struct {
 	// entries whose records are lost. Both must be on disk for an operator before the log changes (C7).
 	Aside  []kv.Entry
 	Unread []view.Seq
+	// Stranded says that a copy which has to Wait must also write its tables, Aside and Unread out for an operator, once (C9).
+	Stranded bool
 	// Scar is set if the log loses its end. It must be on disk before the log changes.
 	Scar
 }
@@ -148,7 +150,20 @@ func (m *Mending) Next() Verdict {
 	if m.past.Ended(m.own.Tip) && !m.diverged() {
 		return m.afterEnd(floor)
 	}
+	if m.isStranded() {
+		all := m.cut(Verdict{}, m.own.Checkpoint)
+		return Verdict{Action: Wait, Want: m.highestLacked, Stranded: true, Aside: all.Aside, Unread: all.Unread}
+	}
 	return Verdict{Action: Wait, Want: m.highestLacked}
+}
+
+// isStranded reports whether this copy is another history of slots that may have left its chain, so that no chain can go back to it (C9).
+func (m *Mending) isStranded() bool {
+	now := m.past.holding
+	return m.diverged() && now.Slots != nil && slices.ContainsFunc(m.past.gaps, func(g view.Gap) bool {
+		allKept := !now.Retired && g.Slots != view.Range{} && g.Slots.Intersect(*now.Slots) == g.Slots
+		return g.Holds(m.own.Tip) && !allKept
+	})
 }
 
 // afterEnd judges a copy of a chain that has gone, which has no members to ask (C9).

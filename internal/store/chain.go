@@ -38,6 +38,8 @@ type Chain struct {
 	valueBytes atomic.Int64 // in blob files: what the last sweep found, and all that has been put since
 
 	beingMended atomic.Bool
+	// strandedAside says that this run has written out a damaged copy of another history (C9).
+	strandedAside atomic.Bool
 	// sought has the holes and gaps that every holder has been asked for. What is left of them, none could fill.
 	sought atomic.Pointer[engine.Loss]
 

@@ -88,7 +88,7 @@ func peersOf(answers []Supply) (peers []lineage.Peer) {
 
 func (m *mending) carryOut(v lineage.Verdict, checkpoint disk.Checkpoint, answers []Supply) error {
 	if v.Action == lineage.Wait {
-		return v.Err()
+		return errors.Join(v.Err(), m.setStrandedAside(v))
 	}
 	if v.Reach.Seq > 0 || v.Action != lineage.Keep {
 		if v.Action != lineage.Keep && m.hasWhatIsWanted(answers) || m.logHasWhatIsWanted(answers) {
@@ -116,6 +116,19 @@ func (m *mending) carryOut(v lineage.Verdict, checkpoint disk.Checkpoint, answer
 	}
 	m.log.SetMended()
 	return nil
+}
+
+// setStrandedAside leaves the copy as it is, so that its slots stay halted until an operator has settled them.
+func (m *mending) setStrandedAside(v lineage.Verdict) error {
+	if !v.Stranded || m.strandedAside.Load() {
+		return nil
+	}
+	if err := m.setAside(v.Aside, v.Unread); err != nil {
+		return err
+	}
+	err := m.SetStateAside(m.ctx)
+	m.strandedAside.Store(err == nil)
+	return err
 }
 
 // hasWhatIsWanted reports whether one of the others may be short of a value that this copy has (D6).

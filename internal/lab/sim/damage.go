@@ -127,6 +127,7 @@ func (m *mender) goOn() {
 	case lineage.Fetch:
 		m.ask(v.Want, m.nodes, nil)
 	case lineage.Wait:
+		m.setAside(v)
 		m.reach(DamagedLogWaited)
 		m.after(m.about(100*ms), m.begin)
 	default:
@@ -158,6 +159,19 @@ func (m *mender) ask(want view.Position, nodes []*node, peers []lineage.Peer) {
 	})
 }
 
+func (m *mender) setAside(v lineage.Verdict) {
+	o, s := m.chains[m.id], m.disk.chains[m.id]
+	for _, e := range v.Aside {
+		o.aside[e.Position] = true
+	}
+	for _, seq := range v.Unread {
+		o.aside[positionAt(s.entries, seq)] = true
+	}
+	for _, e := range s.entries[:s.applied] {
+		o.aside[e.Position] = o.aside[e.Position] || v.Action == lineage.SetAllAside || v.Stranded
+	}
+}
+
 func (m *mender) carryOut(v lineage.Verdict) {
 	o, s := m.chains[m.id], m.disk.chains[m.id]
 	mended := &stored{damage: damage{scar: s.scar.And(v.Scar)}}
@@ -168,15 +182,7 @@ func (m *mender) carryOut(v lineage.Verdict) {
 			m.fail(OneHistory, "%v applies %v as it mends chain %d", m.node, last, m.id)
 		}
 	}
-	for _, e := range v.Aside {
-		o.aside[e.Position] = true
-	}
-	for _, seq := range v.Unread {
-		o.aside[positionAt(s.entries, seq)] = true
-	}
-	for _, e := range s.entries[:s.applied] {
-		o.aside[e.Position] = o.aside[e.Position] || v.Action == lineage.SetAllAside
-	}
+	m.setAside(v)
 	m.tracef("%v/chain %d mends its log, which ended at %v and now ends at %v", m.node, m.id, s.tip(), mended.tip())
 	m.reachIf(mended.tip() != s.tip() && !o.committed(s.tip()), LostWriteGivenUp)
 	m.reachIf(int(mended.tip().Seq) < len(s.entries) && o.committed(positionAt(s.entries, mended.tip().Seq+1)), DamagedLogGaveWay)
