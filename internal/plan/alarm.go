@@ -55,7 +55,7 @@ func (h *heard) knowsMove(s *State, id view.ChainID) string {
 		if t.Epoch() <= c.Epoch && (len(c.View.Members) > 0 || !exceeds(t, c.Epoch, slotsIn(c.Holding, id, &s.Settings))) {
 			return ""
 		}
-		if worksWithout(s, id, t) {
+		if worksWithout(s, id, t, h.logEnd(id)) {
 			return ""
 		}
 	}
@@ -63,8 +63,8 @@ func (h *heard) knowsMove(s *State, id view.ChainID) string {
 }
 
 // worksWithout reports whether the cluster has gone on from a rebuild that missed this tenure's move, with no slot closed by that.
-// Either the move had handed nothing over, or it was a merge whose source has since been restored.
-func worksWithout(s *State, id view.ChainID, t *view.Tenure) bool {
+// Either the move had handed nothing over, or it was a merge whose source has since been restored. The copy's log ends at end.
+func worksWithout(s *State, id view.ChainID, t *view.Tenure, end view.Position) bool {
 	c := s.Chains[id]
 	given := slotsIn(c.Holding, id, &s.Settings)
 	switch {
@@ -72,6 +72,8 @@ func worksWithout(s *State, id view.ChainID, t *view.Tenure) bool {
 		return false
 	case t.Slots == given:
 		return t.Settled <= c.Epoch
+	case end.View < rebuiltAt(s.Version) && view.InGap(c.Gaps, end): // The rebuild did without this copy, which may have later writes to the source's slots.
+		return false
 	}
 	return given != view.NoSlots && within(given, t.Slots) && !startApart(given, t.Slots) && !slices.ContainsFunc(s.Layout(), func(owner view.Share) bool {
 		return owner.Intersect(t.Slots) != view.NoSlots && (isFenced(s.Chains[owner.Chain]) || !within(owner.Range, t.Slots))

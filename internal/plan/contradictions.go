@@ -56,6 +56,33 @@ func (r *relayout) neverJoined(move view.Move) bool {
 		target.StageOf(move) == view.Copying
 }
 
+// undoOvertakenMerges keeps to the map where the last rebuild, whose view is given, missed a merge and the source has since been restored.
+// Clients have gone on from the source's rows, so the target's are the older ones, though their epoch is the later.
+func (r *relayout) undoOvertakenMerges(rebuilt view.Number, seen *Observations, holders [][]string) {
+	mapped := view.NewLayout(len(r.remembered), func(id view.ChainID) (view.Range, bool) { return r.remembered[id].Range(id, r.settings) })
+	hasGoneOn := func(owner view.Share) bool {
+		return int(owner.Chain) < len(holders) && within(owner.Range, r.tenureOf(owner.Chain).Slots) &&
+			slices.ContainsFunc(holders[owner.Chain], func(name string) bool { return seen.nodes[name].logEnd(owner.Chain).View >= rebuilt })
+	}
+	for i, t := range r.tenures {
+		id, h := view.ChainID(i), &r.holdings[i]
+		if t == nil || t.Epoch() <= h.Epoch || h.Move != nil || t.Move.To != id || t.Freeze.View >= rebuilt || !within(t.Move.Slots, t.Slots) {
+			continue
+		}
+		ranBeside := slices.ContainsFunc(holders[id], func(name string) bool {
+			own := seen.nodes[name].tenure(id)
+			return own != nil && own.Slots == t.Slots && seen.nodes[name].logEnd(id).View >= rebuilt
+		})
+		given := r.slotsOf(id, *h)
+		others := without(mapped, func(owner view.Share) bool { return owner.Chain == id || owner.Intersect(t.Slots) == view.NoSlots })
+		hasSource := slices.ContainsFunc(others, func(owner view.Share) bool { return owner.Chain == t.Move.From })
+		if ranBeside && given.First == t.Slots.First && within(given, t.Slots) && hasSource && len(without(others, hasGoneOn)) == 0 {
+			h.Slots, h.Epoch = &given, t.Epoch()+2 // as if a further move had given them back
+			r.overtaken = append(r.overtaken, id)
+		}
+	}
+}
+
 // checkHeirs refuses a layout that takes slots from a chain which has their rows, unless their new owner
 // has rows of them too, or a record that is later than all that the chain knows shows that they have left it.
 func (r *relayout) checkHeirs(holders [][]string) error {

@@ -19,6 +19,9 @@ var ErrNodesMissing = errors.New("every node must report, or be named in --lost"
 // era is the step by which versions and view numbers jump in a rebuild.
 const era = 1_000_000
 
+// rebuiltAt returns a view number above all those from before the last rebuild of a map with this version.
+func rebuiltAt(version uint64) view.Number { return view.Number(version / era * era) }
+
 // Rebuild returns the change that takes a cluster over from its nodes, after the
 // managers have lost all that they knew (M5).
 //
@@ -100,7 +103,7 @@ func Rebuild(s *State, seen *Observations, summaries []*view.MapSummary, lost []
 		c.Holding, c.Gaps = layout.holdings[id], newest.Gaps[c.View.Chain]
 		// Of a chain that no map or tenure tells of, only a disk that is absent could show that it has slots.
 		if _, any := c.Range(c.View.Chain, &next.Settings); !any && c.Awaits == nil && len(absent) == 0 && !layout.remembered[id].Retired {
-			c.Retired, c.Gone = true, len(nodes) == 0
+			c.Retired, c.Gone = true, !slices.ContainsFunc(nodes, func(name string) bool { return !seen.nodes[name].isEmpty(c.View.Chain) })
 		}
 		if c.Gone {
 			next.Chains = append(next.Chains, &Chain{View: view.View{Chain: c.View.Chain, Number: c.View.Number}, Holding: c.Holding, Gaps: c.Gaps})
@@ -129,11 +132,13 @@ func recoverLayout(settings *view.Settings, last view.MapSummary, seen *Observat
 		return nil, false, err
 	}
 	layout := newRelayout(&view.Settings{FirstChains: first}, last.Holdings, tenures)
-	if !layout.catchUp() {
+	layout.undoOvertakenMerges(rebuiltAt(last.Version), seen, holders)
+	if layout.catchUp() {
+		if err := layout.checkHeirs(holders); err != nil {
+			return nil, false, err
+		}
+	} else if len(layout.overtaken) == 0 {
 		return layout, false, nil
-	}
-	if err := layout.checkHeirs(holders); err != nil {
-		return nil, false, err
 	}
 	settings.FirstChains = first
 	settings.Format, settings.RequiredFormat = max(settings.Format, format.Nine), max(settings.RequiredFormat, format.Nine)

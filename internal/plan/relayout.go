@@ -23,6 +23,8 @@ type relayout struct {
 	winners    []claim // by slot
 	// ceilings are the moves that a chain's record has missed. Neither chain of a move has slots above those that move.
 	ceilings map[view.ChainID][]view.Move
+	// overtaken are the chains whose merges are undone, since the sources have served those slots again.
+	overtaken view.Chains
 }
 
 // claim says that a chain had some slots at an epoch.
@@ -239,6 +241,9 @@ func (r *relayout) award() {
 			won[id] = run
 		} else {
 			r.holdings = append(r.holdings, view.Holding{Slots: &run, Epoch: 1}) // Any chain that has acquired them has a later epoch.
+			for slot := first; slot < end; slot++ {
+				r.winners[slot].Chain = nobody
+			}
 		}
 	}
 	for id, slots := range won {
@@ -304,7 +309,7 @@ func (r *relayout) reviewPromises() {
 
 // dispossesses reports whether a chain loses slots that both its log and the nodes' map gave it. It may have taken writes for those.
 func (r *relayout) dispossesses(id view.ChainID) bool {
-	return !within(r.served(id), r.slotsOf(id, r.holdings[id]))
+	return slices.Contains(r.overtaken, id) || !within(r.served(id), r.slotsOf(id, r.holdings[id]))
 }
 
 func (r *relayout) served(id view.ChainID) view.Range {

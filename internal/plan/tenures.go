@@ -32,6 +32,12 @@ func (h *heard) logEnd(id view.ChainID) view.Position {
 	}
 }
 
+// isEmpty reports whether the node runs a replica of the chain that has never had an entry, as it does for any map that names it.
+func (h *heard) isEmpty(id view.ChainID) bool {
+	t := h.replica(id)
+	return t != nil && t.Log != nil && *t.Log == view.Position{} && t.Floor == view.Position{}
+}
+
 // newestTenures returns each chain's of the latest epoch, from the best log that has one. It is nil if no move has touched any copy.
 func newestTenures(seen *Observations, holders [][]string) []*view.Tenure {
 	tenures := make([]*view.Tenure, len(holders))

@@ -6,6 +6,7 @@ Scripts: `atlas_upgrade_halts_working_cluster`. **Fixed.**
 - **How it showed.** A rebuild by `07516e4a` had forgotten a merge, and the cluster served every key. The first new leader raised the alarm, which outlasted a roll back.
 - **Cause.** Any tenure of a later epoch raised it.
 - **Fix.** A chain that has restarted since a rebuild raises none for a move that handed nothing over, or for a merge whose source has been restored.
-- **Test.** `TestM4AForgottenMoveThatClosesNoSlotRaisesNoAlarm` in `internal/plan`.
+  A later rebuild leaves the slots with a restored source that has run beside the merged chain. It asks for consent to drop that chain's older rows.
+- **Test.** `TestM4AForgottenMoveThatClosesNoSlotRaisesNoAlarm` and `TestM5ARestoredSourceOfAForgottenMergeKeepsItsSlots` in `internal/plan`.
 - **Cost.** Such a cluster goes on as it did, so a later move of that chain may hang until a rebuild.
-- **What is left.** If the source was restored, a later rebuild still prefers the merged chain's older rows. It first names the restored chain as losing writes, and asks for consent.
+- **What is left.** If the restored source has since been split, a later rebuild still prefers the merged chain's older rows. It first names the restored chain as losing writes, and asks for consent.
