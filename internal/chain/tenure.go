@@ -20,7 +20,9 @@ type tenancy struct {
 	// parked are the writes whose slots are changing hands, oldest first. Other slots' writes pass them.
 	parked []heldWrite
 	// draining are the slots from which no transfer may begin, so that those under way can end before a freeze.
-	draining  view.Range
+	draining view.Range
+	// slowed are the slots whose writes wait, so that their copy can gain on them.
+	slowed    view.Range
 	hasTenure bool // in its state; if not, tenure is the first
 	tap       func([]kv.Entry)
 }
@@ -168,13 +170,13 @@ func (r *Replica) changesHands(slot view.Slot) bool {
 }
 
 func (r *Replica) waitsForDrain(w Write, slot view.Slot) bool {
-	if !r.tapped || !r.draining.Has(slot) {
+	if !r.tapped || !r.draining.Has(slot) && !r.slowed.Has(slot) {
 		return false
 	}
 	if transfer, ok := w.(TransferWrite); ok {
 		return transfer.Begins
 	}
-	return slices.ContainsFunc(r.parked, func(earlier heldWrite) bool { return earlier.Write.(Slotted).Slot() == slot }) // P1
+	return r.slowed.Has(slot) || slices.ContainsFunc(r.parked, func(earlier heldWrite) bool { return earlier.Write.(Slotted).Slot() == slot }) // P1
 }
 
 func (r *Replica) unpark() {
@@ -232,7 +234,7 @@ func (r *Replica) Tap(tap func([]kv.Entry)) bool {
 	if r.tapped {
 		r.tap(nil)
 	}
-	r.tap, r.tapped, r.draining = tap, tap != nil && r.isHead(), view.NoSlots
+	r.tap, r.tapped, r.draining, r.slowed = tap, tap != nil && r.isHead(), view.NoSlots, view.NoSlots
 	r.unpark()
 	return r.tapped
 }
@@ -243,4 +245,10 @@ func (r *Replica) Drain(now Time, slots view.Range) {
 	r.draining = slots
 	r.unpark()
 	r.flow()
+}
+
+// Slow is Drain for every write but those that end a transfer.
+func (r *Replica) Slow(now Time, slots view.Range) {
+	r.slowed = slots
+	r.Drain(now, r.draining)
 }

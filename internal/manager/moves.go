@@ -3,6 +3,7 @@ package manager
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
@@ -38,7 +39,13 @@ func describeMoves(status *control.Status, s *plan.State, v sight) {
 			if heard.Connected && report.Moved > 0 {
 				copying[report.Chain] = report
 			}
+			if heard.Connected && report.MoveUnreadable && int(report.Chain) < len(status.Chains) {
+				status.Chains[report.Chain].MoveUnreadable = true
+			}
 		}
+	}
+	for id, c := range s.Chains {
+		status.Chains[id].MoveNeedsRoomOn = c.Shortage.Node
 	}
 	var done, total, rate float64
 	for _, move := range s.Moves() {
@@ -66,5 +73,14 @@ func reshaping(s *control.Status) []control.Problem {
 	if s.MovesSecondsLeft > 0 {
 		what += fmt.Sprintf(" That should take about %v more.", time.Duration(math.Ceil(s.MovesSecondsLeft))*time.Second)
 	}
-	return []control.Problem{{What: what, Fix: "None needed. A move starts once both of its chains are whole. `picket status --wait 1h` waits for the last."}}
+	fix := "None needed. A move starts once both of its chains are whole. `picket status --wait 1h` waits for the last."
+	giveUp := fmt.Sprintf(" To call the moves off, run `picket settings --chains %d`.", len(s.Chains))
+	if i := slices.IndexFunc(s.Chains, func(c control.ChainStatus) bool { return c.MoveUnreadable }); i >= 0 {
+		what += fmt.Sprintf(" The move from chain %d waits at damaged data.", s.Chains[i].ID)
+		fix = "The head's log names it. If no node has a good copy, overwrite or delete that key, and the move goes on." + giveUp
+	} else if i := slices.IndexFunc(s.Chains, func(c control.ChainStatus) bool { return c.MoveNeedsRoomOn != "" }); i >= 0 {
+		what += fmt.Sprintf(" The move from chain %d waits, since node %s has no room for a second copy of its keys.", s.Chains[i].ID, s.Chains[i].MoveNeedsRoomOn)
+		fix = "Add nodes, or free some of that disk, and the move starts by itself." + giveUp
+	}
+	return []control.Problem{{What: what, Fix: fix}}
 }

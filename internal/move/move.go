@@ -1,4 +1,4 @@
-// Package move has the steps by which a range of slots goes from one chain to another: rules S1 to S9 of docs/protocol.md.
+// Package move has the steps by which a range of slots goes from one chain to another: rules S1 to S10 of docs/protocol.md.
 //
 //	target:  Begin ─ Install ... ─────── Ready ─────────── Acquire ─┐
 //	source:                      Freeze ─┴─────── Release ─┘        ├─ the managers end the move ─ Settle ─ Drop ...
@@ -184,10 +184,7 @@ func Settle(epoch view.Epoch, slots view.Range, owed view.Release, applied view.
 // was settled, as they may have if it has restarted from old disks. The rows that it has of those are out of date (S6).
 func SettleAs(h view.Holding, slots view.Range, applied view.Position) Step {
 	return func(t *view.Tenure, state kv.Reader, turn kv.Turn) (kv.Batch, bool) {
-		kept := slots
-		if !kv.RestorationOf(state).Done { // A restore fills the managers' slots, under a tenure of an earlier epoch.
-			kept = h.Splits.HeldSince(t.Settled, slots)
-		}
+		kept := h.Splits.HeldSince(max(t.CurrentAt(turn.Chain), kv.RestoredEpochOf(state)), slots)
 		return Settle(h.Epoch, kept, h.Owed, applied)(t, state, turn)
 	}
 }

@@ -63,7 +63,11 @@ type Mover struct {
 	// Sizes may be zero, for the usual ones.
 	Sizes Sizes
 
+	// These are for the head of a target.
 	copied, began atomic.Int64
+	// These are for the head of a source. slowedUntil is 0 unless it holds writes back.
+	slowedUntil atomic.Int64
+	unreadable  atomic.Bool
 }
 
 // Job is work for a mover. After an error it will be due again.
@@ -81,7 +85,7 @@ var errStopping = errors.New("the node is stopping")
 // AtRest reports whether no job can be due until the map or the tenure changes.
 func (m *Mover) AtRest() bool {
 	a, t := m.Map().Chain(m.Chain), m.tenure()
-	return a.Gone || a.Move == nil && t.Stage == view.Idle && !t.Leftover && (t.Settled >= a.Epoch || !m.View(m.Chain).Names(m.Node))
+	return a.Gone || a.Move == nil && m.slowedUntil.Load() == 0 && t.Stage == view.Idle && !t.Leftover && (t.Settled >= a.Epoch || !m.View(m.Chain).Names(m.Node))
 }
 
 // DueStep returns what the replica should do as its chain's head, or nil.
@@ -95,6 +99,8 @@ func (m *Mover) DueStep() Job {
 		m.NoteReleased(t.Move)
 	}
 	switch members := m.View(m.Chain).Members; {
+	case m.slowedTooLong():
+		return func() error { m.stopSlowing(); return nil }
 	case len(members) == 0 || members[0].Node != m.Node:
 	case t.Stage != view.Ready && m.is(func(r *chain.Replica) bool { return r.Gate().FailingOver() }): // It can commit nothing.
 	case t.Stage == view.Frozen:
@@ -107,7 +113,7 @@ func (m *Mover) DueStep() Job {
 		return taking(SettleAs(a.Holding, slots, m.Applied()))
 	case a.Move != nil && (t.Settled > a.Epoch || t.Move == *a.Move && (t.HandedOver() || t.Stage == view.Cancelled)):
 	case a.Cancel:
-		return taking(Cancel(*a.Move))
+		return func() error { return m.cancel(*a.Move, t) }
 	case a.Move != nil && a.Move.To == m.Chain:
 		return func() error { return m.takeSlots(*a.Move) }
 	case t.Leftover && t.Settled == a.Epoch && (a.Owed == view.Release{} || a.Owed.To == m.Chain) && latest.Chain(latest.ChainOf(t.Move.Slots.First)).Whole: // S8
@@ -121,6 +127,9 @@ func (m *Mover) Progress() (bytes int64, began chain.Time) {
 	return m.copied.Load(), chain.Time(m.began.Load())
 }
 
+// Unreadable reports whether a copy from this head waits at rows that it cannot read.
+func (m *Mover) Unreadable() bool { return m.unreadable.Load() }
+
 func (m *Mover) tenure() (t view.Tenure) {
 	m.Peek(func(r *chain.Replica) { t = r.Tenure() })
 	return t
@@ -129,6 +138,17 @@ func (m *Mover) tenure() (t view.Tenure) {
 func (m *Mover) is(test func(*chain.Replica) bool) (is bool) {
 	m.Peek(func(r *chain.Replica) { is = test(r) })
 	return is
+}
+
+// cancel first takes slots that have been released to this chain, if it may. They would otherwise be closed until the managers end the move.
+func (m *Mover) cancel(move view.Move, t view.Tenure) error {
+	if t.StageOf(move) == view.Ready && m.learnOfRelease(move) {
+		if _, err := m.take(Acquire(move, m.Applied())); err != errStepRefused {
+			return err
+		}
+	}
+	_, err := m.take(Cancel(move))
+	return err
 }
 
 func (m *Mover) thawWhenOverdue(frozen view.Tenure) error {

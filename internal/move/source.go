@@ -66,6 +66,8 @@ type Responder struct {
 	walked   bool
 	froze    view.Position
 	drainFor time.Duration
+	// lacked is how many bytes of changes the target took last.
+	lacked int
 
 	// These are used only within the replica's events.
 	tapping     bool
@@ -117,14 +119,19 @@ func (g *Responder) open() (err error) {
 func (g *Responder) tap(applied []kv.Entry) {
 	g.tapping = applied != nil
 	for _, e := range applied {
-		if g.changeBytes += len(e.Effects); g.changeBytes <= maxTappedBytes {
-			g.changes = append(g.changes, e.Effects)
+		rows := g.portion.Filter(e.Effects)
+		g.changeBytes += len(rows)
+		if len(rows) > 0 && g.changeBytes <= maxTappedBytes {
+			g.changes = append(g.changes, rows)
 		}
 	}
 }
 
 // End follows the link's end. It spares the slots' writes the rest of their wait for a target that has gone.
 func (g *Responder) End() {
+	if g.portion != (command.Portion{}) {
+		g.unreadable.Store(false)
+	}
 	g.With(func(r *chain.Replica) {
 		if g.tapping {
 			r.Tap(nil)
@@ -144,11 +151,10 @@ func (g *Responder) takeChanges() (batches []kv.Batch, err error) {
 		}
 		changes, g.changes, g.changeBytes = g.changes, nil, 0
 	})
-	for _, effects := range changes {
-		rows := g.portion.Filter(effects)
+	for _, rows := range changes {
 		if last := len(batches) - 1; last >= 0 && len(batches[last])+len(rows) <= g.sizes().EntryBytes {
 			batches[last] = append(batches[last], rows...)
-		} else if len(rows) > 0 {
+		} else {
 			batches = append(batches, rows)
 		}
 	}
@@ -156,26 +162,46 @@ func (g *Responder) takeChanges() (batches []kv.Batch, err error) {
 }
 
 // rows takes the changes first, so that the rows which follow them are no older.
+// The copy waits at a row that cannot be read, until that is mended, overwritten or deleted. To start again would only lead back to it.
 func (g *Responder) rows(maxBytes int) (reply Reply, err error) {
 	if reply.Changes, err = g.takeChanges(); err != nil {
 		return reply, err
 	}
+	g.keepPace(reply.Changes)
+	rows, readable := g.walk(maxBytes)
+	g.unreadable.Store(!readable)
+	if !readable && !g.Sleep(Tick) {
+		return reply, errStopping
+	}
+	reply.Rows, reply.Walked = rows, g.walked
+	return reply, nil
+}
+
+// walk returns the next rows, and moves on only if it could read them all.
+// Had the state been replaced meanwhile, the tap would have ended, and no freeze would follow.
+func (g *Responder) walk(maxBytes int) (rows kv.Batch, readable bool) {
 	state := g.State()
 	defer state.Close()
-	for walks := 0; !g.walked && walks < walksPerReading && len(reply.Rows) < maxBytes; walks++ {
+	next, walked := g.next, g.walked
+	for walks := 0; !walked && walks < walksPerReading && len(rows) < maxBytes; walks++ {
 		g.InTurn(func() {
-			rows, next := g.portion.Rows(state, g.next, maxBytes-len(reply.Rows))
-			reply.Rows, g.next, g.walked = append(reply.Rows, rows...), next, next == nil
+			var some kv.Batch
+			some, next = g.portion.Rows(state, next, maxBytes-len(rows))
+			rows, walked = append(rows, some...), next == nil
 		})
 	}
-	reply.Walked = g.walked
-	return reply, state.Err() // Had the state been replaced meanwhile, the tap would have ended, and no freeze would follow.
+	if state.Err() != nil {
+		return nil, false
+	}
+	g.next, g.walked = next, walked
+	return rows, true
 }
 
 func (g *Responder) freeze() (reply Reply, err error) {
 	drain := func(slots view.Range) { g.With(func(r *chain.Replica) { r.Drain(g.Now(), slots) }) }
 	drain(g.move.Slots)
 	defer drain(view.NoSlots)
+	defer g.stopSlowing()
 	for due := g.Now() + g.Map().Timing().Transfer(g.drainFor); !reply.Froze; {
 		// The applied state comes first, so that those who wait for a transfer have had their answers.
 		if !g.hasTransfers() {

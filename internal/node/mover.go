@@ -117,6 +117,9 @@ func (h moveHost) TookOver(m view.Move, bytes int64, held time.Duration) {
 
 // withMoves adds to a replica's report what only the node knows. It runs under the replica's lock, so it must not read the disk.
 func (r *replica) withMoves(report view.Report) view.Report {
+	if logic := r.mover.logic.Load(); logic != nil {
+		report.MoveUnreadable = logic.Unreadable()
+	}
 	switch t := report.Tenure; {
 	case report.Log != nil && report.Log.Seq == 0: // Whatever disk it has lost, that one's feed would have run out by now.
 		report.Spent = now()-r.node.started >= r.node.store.FeedStays()

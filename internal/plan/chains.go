@@ -38,16 +38,12 @@ func Split(s *State, id view.ChainID, at view.Slot) ([]Change, error) {
 		return nil, err
 	}
 	slots.First = at
-	return append(changes, newChain(len(s.Chains), view.Share{Chain: id, Range: slots})), nil
-}
-
-func newChain(id int, awaits view.Share) Change {
-	return Change{Chain: &Chain{Revision: 1, View: view.View{Chain: view.ChainID(id)}, Holding: view.Holding{Awaits: &awaits}}}
+	return append(changes, newChains(s, []view.Share{{Chain: id, Range: slots}})...), nil
 }
 
 // checkChains returns an error unless the cluster can go to so many chains.
 func checkChains(s *State, chains int) error {
-	switch needed, left := chains-len(lookAhead(s).layout), view.MaxChainIDs-len(s.Chains); {
+	switch needed, left := chains-len(lookAhead(s).layout), view.MaxChainIDs-nextID(s); {
 	case s.Settings.Format < format.Nine:
 		return fmt.Errorf("chains split and merge from format %d on; run `picket upgrade` first", format.Nine)
 	case chains < 1 || chains > view.SlotCount:
@@ -114,45 +110,84 @@ func (c *draft) takeOver(source *draft, move view.Move) {
 	source.changed, c.changed = true, true
 }
 
-// reshape takes the next steps toward the number of chains in the settings. It returns the changes that make new chains.
+// reshape judges every move (S10), and takes the next steps toward the number of chains in the settings. It returns the changes that make new chains.
 // It goes by the stored state, so a chain whose move ends in this batch is still busy.
-func (p *planner) reshape(s *State) (made []Change) {
-	if s.Settings.FirstChains == 0 || slices.ContainsFunc(p.chains, (*draft).restoring) { // A restore that is run again goes by the layout.
+func (p *planner) reshape(s *State) []Change {
+	if s.Settings.FirstChains == 0 {
+		return nil
+	}
+	p.recallMerges(s)
+	booked := p.reviewRoom()
+	if slices.ContainsFunc(p.chains, (*draft).restoring) { // A restore that is run again goes by the layout.
 		return nil
 	}
 	ahead := lookAhead(s)
-	surplus, room := len(ahead.layout)-p.settings.Chains, maxMoves-len(ahead.busy)/2
+	surplus := p.dropUnwanted(len(ahead.layout) - p.settings.Chains)
 	for _, c := range p.chains {
 		switch {
 		case c.Move != nil || s.Chains[c.View.Chain].Move != nil:
-		case c.Retired:
+		case c.Retired && s.Chains[c.View.Chain].Retired:
 			c.dissolve(ahead.layout)
-		case c.Awaits == nil:
-		case surplus > 0 || c.lost():
+		case c.Awaits != nil && c.mayMove() && p.chains[c.Awaits.Chain].mayMove():
+			p.orderIfItFits(p.chains[c.Awaits.Chain], c, c.Awaits.Range, booked)
+		case !ahead.busy[c.View.Chain] && surplus <= 0:
+			c.forgetShortage()
+		}
+	}
+	most := maxMoves - len(ahead.busy)/2
+	if surplus < 0 {
+		return p.startSplits(s, ahead, min(most, -surplus))
+	} else if surplus > 0 {
+		p.startMerges(ahead, min(most, surplus), booked)
+	}
+	return nil
+}
+
+// dropUnwanted gives up the moves that lead away from the number of chains in the settings, first those that have cost least.
+// It is told how many chains too many there will be if all moves are done, and returns how many without those that it gave up.
+func (p *planner) dropUnwanted(surplus int) int {
+	drops := func(target *draft) bool {
+		switch isSplit := target.Awaits != nil; {
+		case isSplit && surplus > 0:
+			surplus--
+		case !isSplit && surplus < 0:
+			surplus++
+		default:
+			return false
+		}
+		return true
+	}
+	for _, c := range p.chains {
+		if c.isTarget() && c.Cancel {
+			drops(c)
+		}
+	}
+	for _, c := range p.chains {
+		if c.Awaits != nil && c.Move == nil && (drops(c) || c.lost()) { // The next round replaces one that is lost.
 			c.Awaits, c.Retired, c.changed = nil, true, true
-			surplus, room = surplus-1, 0 // The outlook is out of date now.
-		case c.mayMove() && p.chains[c.Awaits.Chain].mayMove():
-			p.orderMove(p.chains[c.Awaits.Chain], c, c.Awaits.Range)
 		}
 	}
-	switch {
-	case room <= 0:
-	case surplus < 0:
-		for _, split := range splitsToward(ahead.layout, p.settings.Chains) {
-			if id := len(s.Chains) + len(made); !ahead.busy[split.Chain] && len(made) < room && id < view.MaxChainIDs {
-				made = append(made, newChain(id, split))
-			}
-		}
-	case surplus > 0:
-		for _, i := range mergesToward(ahead.layout, p.settings.Chains) {
-			from, to := ahead.layout[i].Chain, ahead.layout[i-1].Chain
-			if room > 0 && !ahead.busy[from] && !ahead.busy[to] && p.chains[from].mayMove() && p.chains[to].mayMove() {
-				p.orderMove(p.chains[from], p.chains[to], ahead.layout[i].Range)
-				ahead.busy[from], ahead.busy[to], room = true, true, room-1
-			}
+	for _, c := range p.chains {
+		if c.isTarget() && !c.Cancel && drops(c) {
+			p.callOff(*c.Move)
 		}
 	}
-	return made
+	return surplus
+}
+
+func (p *planner) startSplits(s *State, ahead outlook, most int) []Change {
+	splits := without(splitsToward(ahead.layout, p.settings.Chains), func(split view.Share) bool { return ahead.busy[split.Chain] })
+	return newChains(s, splits[:max(min(len(splits), most, view.MaxChainIDs-nextID(s)), 0)])
+}
+
+func (p *planner) startMerges(ahead outlook, most int, booked bookings) {
+	for _, i := range mergesToward(ahead.layout, p.settings.Chains) {
+		from, to := ahead.layout[i].Chain, ahead.layout[i-1].Chain
+		free := most > 0 && !ahead.busy[from] && !ahead.busy[to] && p.chains[from].mayMove() && p.chains[to].mayMove()
+		if free && p.orderIfItFits(p.chains[from], p.chains[to], ahead.layout[i].Range, booked) {
+			ahead.busy[from], ahead.busy[to], most = true, true, most-1
+		}
+	}
 }
 
 // mayMove lets repairs go first.

@@ -1,15 +1,28 @@
 package plan
 
-import "github.com/tallow-arcade/picket/internal/view"
+import (
+	"sync"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
 
 // The managers order a move, and record how it has ended. The two chains do all between (S7).
 
 func (p *planner) orderMove(source, target *draft, slots view.Range) {
 	move := &view.Move{Epoch: max(source.Epoch, target.Epoch) + 1, From: source.View.Chain, To: target.View.Chain, Slots: slots}
 	for _, c := range []*draft{source, target} {
-		c.Move, c.Epoch, c.changed = move, move.Epoch, true
+		c.Move, c.Cancel, c.Epoch, c.changed = move, false, move.Epoch, true
 	}
 }
+
+// callOff asks both chains to cancel. The move is done all the same if the source has released its slots.
+func (p *planner) callOff(move view.Move) {
+	for _, c := range []*draft{p.chains[move.From], p.chains[move.To]} {
+		c.Cancel, c.changed = true, true
+	}
+}
+
+func (c *draft) isTarget() bool { return c.Move != nil && c.Move.To == c.View.Chain }
 
 func (p *planner) endMoves() {
 	for _, c := range p.chains {
@@ -18,7 +31,7 @@ func (p *planner) endMoves() {
 		}
 	}
 	for _, target := range p.chains {
-		if target.Move != nil && target.Move.To == target.View.Chain {
+		if target.isTarget() {
 			endMove(p.chains[target.Move.From], target, *target.Move)
 		}
 	}
@@ -37,6 +50,7 @@ func endMove(source, target *draft, move view.Move) {
 	calledOff := gave == view.Cancelled && (stopped || !source.restartedIn(move)) || took == view.Cancelled && source.lost()
 	if done {
 		target.takeOver(source, move)
+		source.forgetShortage()
 	}
 	if done && !source.Retired {
 		source.Splits = source.Splits.With(move)
@@ -83,6 +97,24 @@ func (c *draft) lacksRowsBy(t *view.Tenure) bool {
 	return t != nil && t.Settled == c.Epoch && t.Slots != c.slots()
 }
 
+// recallMerges notes in each chain's Splits that it has been without the slots which a retired chain once had (S6).
+// Managers of an earlier release, and a rebuild, may have lost the splits themselves, but keep every retired chain's last slots.
+func (p *planner) recallMerges(s *State) {
+	layout := sync.OnceValue(s.Layout)
+	for _, retired := range s.Chains {
+		if !retired.Retired || retired.Slots == nil || retired.Epoch == 0 {
+			continue
+		}
+		merge := view.Move{Epoch: retired.Epoch - 1, Slots: *retired.Slots}
+		heir := p.chains[layout().ChainOf(merge.Slots.First)]
+		// The heir's true disks must be past the merge, or a rebuild's guess could close their slots.
+		isPast := heir.Epoch >= retired.Epoch && heir.tidy()
+		if isPast && heir.slots().First < merge.Slots.First && !heir.Splits.Covers(view.Split{Epoch: merge.Epoch, At: merge.Slots.First}) {
+			heir.Splits, heir.changed = heir.Splits.With(merge), true
+		}
+	}
+}
+
 // restart returns what a view from C3 must carry (S6).
 func (c *draft) restart() view.Restart {
 	if c.Epoch == 0 {
@@ -95,11 +127,11 @@ func (c *draft) restart() view.Restart {
 	return view.Restart{Epoch: c.Epoch, Sure: c.Splits.HeldSince(c.settledInBestLog(), sure)}
 }
 
-// settledInBestLog returns an epoch that the log which C3 chooses has settled. It may have settled later ones.
+// settledInBestLog returns an epoch at which the log that C3 chooses had the newest rows of its slots. It may know later ones.
 func (c *draft) settledInBestLog() view.Epoch {
 	if offers, _ := c.offers(); len(offers) > 0 {
 		if t := offers[0].node.heard.tenure(c.View.Chain); t != nil {
-			return t.Settled
+			return t.CurrentAt(c.View.Chain)
 		}
 	}
 	return 0

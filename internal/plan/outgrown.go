@@ -14,8 +14,6 @@ const (
 	leastToSplit = 256 << 20
 	// shrinkFor is how long the rows that a chain has given away may still count toward its size.
 	shrinkFor = 10 * time.Minute
-	// A move needs room for a second copy of its rows, so none is started once the disks are this full.
-	fullestToSplit = 0.8
 
 	// A chain is hot from hotRate requests a second, if it has most of the cluster's. In a large cluster less will do:
 	// hotTimes those of an average chain, and enough for each replica to be half of what an average node does.
@@ -32,7 +30,7 @@ func (p *planner) splitOutgrown(s *State) []Change {
 			disks, nodes = disks+capacity, nodes+1
 		}
 	}
-	if nodes == 0 || p.norms[diskGauge].mean > fullestToSplit || slices.ContainsFunc(p.chains, (*draft).restoring) {
+	if nodes == 0 || slices.ContainsFunc(p.chains, (*draft).restoring) {
 		return nil
 	}
 	for _, c := range p.chains {
@@ -50,7 +48,7 @@ func (p *planner) splitOutgrown(s *State) []Change {
 		case float64(w.Bytes) > large && p.now.Sub(w.reshapedAt) > shrinkFor:
 			at = w.slots.First + view.Slot(w.slots.Len()/2)
 		}
-		if at > w.slots.First && c.mayMove() && len(s.Moves()) < maxMoves/8 {
+		if at > w.slots.First && c.mayMove() && len(s.Moves()) < maxMoves/8 && p.couldPlace(c.bytesOf(view.Range{First: at, Last: w.slots.Last})) {
 			// It is refused below format 9, and while an operator's splits or merges are under way.
 			if changes, _ := Split(s, c.View.Chain, at); len(changes) > 0 {
 				return changes

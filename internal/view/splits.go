@@ -2,20 +2,20 @@ package view
 
 import "slices"
 
-// Split says that a chain gave away its slots from At onward, in the move of this epoch.
+// Split says that a chain was without the slots from At onward, at some time in the move of this epoch.
 type Split struct {
 	Epoch Epoch `json:"epoch"`
 	At    Slot  `json:"at"`
 }
 
-// Splits are a chain's, oldest first, without those that a later one cut as deep as. A merge may bring such slots back,
+// Splits are a chain's, without those that a later one cut as deep as. A merge may bring such slots back,
 // and a disk from before the split then has old rows of slots that the chain owns (S6). A list is never changed, and nil is empty.
 type Splits []Split
 
 // With returns the list after one more split.
 func (s *Splits) With(move Move) *Splits {
-	deeper := slices.DeleteFunc(slices.Clone(s.all()), func(earlier Split) bool { return earlier.At >= move.Slots.First })
-	return new(append(deeper, Split{move.Epoch, move.Slots.First}))
+	split := Split{move.Epoch, move.Slots.First}
+	return new(append(slices.DeleteFunc(slices.Clone(s.all()), split.covers), split))
 }
 
 // HeldSince returns those of the chain's slots that it has not given away since an epoch.
@@ -33,4 +33,20 @@ func (s *Splits) all() Splits {
 		return nil
 	}
 	return *s
+}
+
+// Covers reports whether the list already closes the slots from At onward to every disk from before Epoch.
+func (s *Splits) Covers(split Split) bool {
+	return slices.ContainsFunc(s.all(), func(known Split) bool { return known.covers(split) })
+}
+
+func (s Split) covers(other Split) bool { return s.At <= other.At && s.Epoch >= other.Epoch }
+
+// CurrentAt returns an epoch at which the rows of all this tenure's slots were the newest.
+// A target begins a copy only if its disks are current, but logs Cancel from any.
+func (t *Tenure) CurrentAt(id ChainID) Epoch {
+	if t.Move.To == id && t.Stage != Cancelled {
+		return t.Epoch()
+	}
+	return t.Settled
 }

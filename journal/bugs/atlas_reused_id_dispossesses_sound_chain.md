@@ -1,13 +1,13 @@
 # A reused chain ID made a rebuild retire a sound chain
 
-Scripts: `atlas_reused_id_dispossesses_sound_chain`. **Open.**
+Scripts: `atlas_reused_id_dispossesses_sound_chain`. **Fixed.**
 
-- **Found by** a new tester of the fix for [rebuilds](../rebuilding-the-layout.md).
+- **Found by** a new tester of the fixes to [rebuilds](../rebuilding-the-layout.md).
 - **How it showed.** A rebuild missed a split, and a later split got the same ID. When the missing nodes returned, the next rebuild gave that ID every slot between the two ranges, and their chain dropped its rows.
-- **Cause.** The claims of both chains were joined into one range.
-- **Fix.** In part. A chain keeps its first slot for life, so records with different first slots are now of different chains, and the sound chain keeps its rows.
-  The forgotten chain's slots become a lost chain. The rebuild first asks for consent, and names the folders to copy.
+- **Cause.** The next ID was the one after the last that the rebuild had found, and the claims of both chains were joined into one range.
+- **Fix.** The first split after a rebuild passes over 64 IDs, or a multiple after further rebuilds. A missed chain that returns raises the alarm, and the next rebuild gives it its slots.
+  Where `07516e4a` has already reused an ID, records with different first slots count as different chains. The rebuild asks for consent, and names the folders to copy.
   Keeping the copy with the best log was tried first, and picked the forgotten chain: the two chains' views cannot be compared.
-- **Test.** `TestM5AReusedIDCostsNoOtherChainItsSlots` and `TestM5ConsentIsAskedIfTwoChainsShareAnID` in `internal/plan`.
-- **Cost.** None.
-- **What is left.** The ID is still given out twice, as by `07516e4a`. So the forgotten chain's keys come back only from a backup, and the script still fails on those.
+- **Test.** `TestM5ASplitAfterARebuildTakesNoIDThatAMissedChainMayHave`, `TestM5AReusedIDCostsNoOtherChainItsSlots` and `TestM5ConsentIsAskedIfTwoChainsShareAnID` in `internal/plan`.
+- **Cost.** 64 to 256 of a cluster's 32,768 IDs, for each rebuild that a split follows.
+- **What is left.** A rebuild that misses more than 64 of the newest chains can still give one of their IDs out again.

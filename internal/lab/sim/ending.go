@@ -69,10 +69,10 @@ func (w *world) bootForMoves() *moves {
 func (e *ending) record() *plan.Chain { return e.manager.state.Chains[e.chain.id] }
 
 // isSettled goes by the map, since the oracles stop following chains once disks are old.
-func (e *ending) isSettled() bool {
-	state := e.manager.state
-	return e.manager.current != nil && len(state.Moves()) == 0 && len(state.Layout()) == state.Settings.Chains &&
-		!slices.ContainsFunc(e.manager.current.Chains, func(entry *view.Entry) bool {
+func (m *moves) isSettled() bool {
+	state := m.manager.state
+	return m.manager.current != nil && len(state.Moves()) == 0 && len(state.Layout()) == state.Settings.Chains &&
+		!slices.ContainsFunc(m.manager.current.Chains, func(entry *view.Entry) bool {
 			a := entry.Assignment()
 			return !a.Gone && (!a.Whole || len(a.Learners) > 0)
 		})
@@ -181,19 +181,19 @@ func (e *ending) bringBack() {
 	e.runDissolving(8)
 	switch kept := e.away.disk.chains[e.chain.id]; {
 	case len(e.lost) > 0 && !e.forgetsGaps:
-		e.checkHalted(kept.lacking())
+		e.checkHalted()
 	case e.record().Gone && len(kept.log()) > 0 && !view.InGap(e.record().Gaps, kept.tip()):
 		e.fail(ChainsEnd, "%v keeps its copy of chain %d, which ends at %v", e.away, e.chain.id, kept.tip())
 	}
 }
 
-func (e *ending) checkHalted(damaged bool) {
+func (e *ending) checkHalted() {
 	for _, share := range e.manager.state.Layout() {
 		if halted := e.manager.current.Chain(share.Chain).Halted; !halted && share.Intersect(e.slots) != view.NoSlots {
 			e.fail(HeirsHalt, "chain %d serves slots %v, and %v has another history of %v", share.Chain, share.Range, e.away, e.slots)
 		}
 	}
-	if last := e.lost[len(e.lost)-1]; !damaged && !e.chain.aside[last.Position] {
+	if last := e.lost[len(e.lost)-1]; !e.chain.aside[last.Position] {
 		e.fail(HeirsHalt, "%v has not set %v aside", e.away, last.Position)
 	}
 }

@@ -13,5 +13,6 @@ var endingEdits = []edit{
 	{"C9 set aside a copy in doubt", "chain/dissolve.go", "case r.inDoubt():", "case false:"},
 	{"C9 set aside the other history of slots that have moved", "chain/dissolve.go", "r.hasStrandedKeys() && !r.isBusy()", "false"},
 	{"C9 drop a damaged copy of a chain that has gone", "lineage/mend.go", "m.past.Ended(m.own.Tip) && !m.diverged()", "false"},
+	{"C9 set aside a damaged history of slots that have moved", "lineage/mend.go", "if m.isStranded() {", "if false {"},
 	{"C9 keep a damaged copy that has diverged", "lineage/mend.go", "m.past.Ended(m.own.Tip) && !m.diverged()", "m.past.Ended(m.own.Tip)"},
 }

@@ -97,6 +97,9 @@ func (m *manager) hear(n *node, report *view.NodeReport, mapVersion uint64, memo
 	if m.moves != nil && len(m.past) > 0 && (m.moves.misled || !m.state.Initialized()) {
 		report = m.moves.withTenures(n, *report)
 	}
+	if m.moves != nil {
+		report = m.moves.withRoom(report)
+	}
 	m.seen.Hear(report, m.time())
 	m.seen.HearHistory(n.info.Name, memory.history)
 	if m.group != nil {

@@ -27,6 +27,7 @@ type moves struct {
 	misled   bool                        // the last rebuild went by an old layout, so the alarm is due (M4)
 	rebuilt  bool                        // forgetMoves has run
 	tasks    tasks
+	setbacks setbacks
 }
 
 const (
@@ -59,6 +60,17 @@ func (m *moves) keepMoving() {
 	if !m.nemesis.over {
 		m.reshape()
 	}
+	m.startJobs()
+	m.after(50*ms, m.keepMoving)
+}
+
+// keepWorking is keepMoving with no operator.
+func (m *moves) keepWorking() {
+	m.startJobs()
+	m.after(50*ms, m.keepWorking)
+}
+
+func (m *moves) startJobs() {
 	for _, o := range m.chains {
 		for _, r := range o.replicas {
 			r.after(m.upTo(50*ms), m.moverOf(r).work)
@@ -67,7 +79,6 @@ func (m *moves) keepMoving() {
 			}
 		}
 	}
-	m.after(50*ms, m.keepMoving)
 }
 
 // reshape asks for another number of chains, once the last has been reached. A retired chain's members stay, so it makes only a few.
@@ -172,7 +183,7 @@ func (m *moves) checkStanding(order view.Move, reply move.Reply) {
 func (m *moves) checkMovesEnd() {
 	unfinished := func(o *oracle) bool {
 		state, t := m.manager.state, m.tenureOf(o.id)
-		if m.rebuilt && state.Chains[o.id].Gone && t.Unborn { // A rebuild has called its split off.
+		if (m.rebuilt || m.setbacks.begun) && state.Chains[o.id].Gone && t.Unborn { // Its split has been called off.
 			return false
 		}
 		slots, any := state.SlotsOf(o.id)
@@ -186,7 +197,8 @@ func (m *moves) checkMovesEnd() {
 	}
 	for _, c := range m.counters {
 		for _, o := range m.chains {
-			if !m.tenureOf(o.id).Slots.Has(c.get.Slot()) && c.countIn(o.state) > 0 {
+			calledOff := m.setbacks.begun && m.manager.state.Chains[o.id].Gone // Its rows go with its copies (C9).
+			if !calledOff && !m.tenureOf(o.id).Slots.Has(c.get.Slot()) && c.countIn(o.state) > 0 {
 				m.fail(MovesEnd, "chain %d still has %s", o.id, c.key)
 			}
 		}

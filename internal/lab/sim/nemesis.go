@@ -72,7 +72,7 @@ func (w *world) springTrap(issued []*view.View) {
 			members = append(members, w.byName[m.Node])
 		}
 		w.after(w.upTo(oneOf(w, w.shape.latency, 10*w.shape.latency, w.leases(0.5))), func() {
-			if w.nemesis.trap > 0 {
+			if w.nemesis.trap > 0 && len(members) > 0 { // A chain's last view has none.
 				oneOf(w, w.nemesis.mix...)(w, w.victims(members))
 			}
 		})

@@ -48,7 +48,7 @@ func (f *Failure) Error() string {
 // Half of the others go on to the stories of the feed and of damaged logs, and the rest to two of an operator.
 // One in eight ends with the story of restarts from most disks.
 // One seed in 16 also has the story of the time of day, one in 32 that of shared clocks, one in 128 that of splits and merges,
-// one in 64 that of three regions, and one in 64 that of a chain's end.
+// one in 256 that of their setbacks, one in 64 that of three regions, and one in 64 that of a chain's end.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
 	first := w.play(func() {
@@ -62,6 +62,12 @@ func Run(seed uint64, options Options) Result {
 		w.tracef("the story of splits and merges begins")
 		w.result = first
 		first = w.play(w.moving)
+	}
+	if first.Failure == nil && seed%setbacksEvery == firstSetbacksSeed {
+		w = newWorld(seed, setbacksStory, options)
+		w.tracef("the story of moves with setbacks begins")
+		w.result = first
+		first = w.play(w.movingWithSetbacks)
 	}
 	if first.Failure == nil && seed%endingEvery == firstEndingSeed {
 		w = newWorld(seed, endingStory, options)
