@@ -1,0 +1,62 @@
+// Package origin tells a folder from a copy of it (rules M10, I9 and C5).
+//
+// Nothing in a folder's files can show that it is a copy, or an old one. But the file system gives each file a number and
+// times that no copying program can set. A copy of the whole device keeps even those, and shows only in being mounted anew.
+package origin
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/tallow-arcade/picket/internal/durable"
+)
+
+const (
+	anchorFile = "anchor" // It is empty, and is never written or replaced.
+	recordFile = "origin.json"
+)
+
+// Stamp is what the system says of a folder.
+type Stamp struct {
+	// File differs in a copy that was made file by file. It outlasts a reboot, a renaming and a move of the disk.
+	File string `json:"file"`
+	// Mount differs after a reboot, after the disk has been mounted again, and after a copy has been written over the folder.
+	Mount string `json:"mount"`
+}
+
+// Of returns the stamp of a folder, which the caller has locked.
+func Of(dir string) (Stamp, error) {
+	anchor, err := os.OpenFile(filepath.Join(dir, anchorFile), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return Stamp{}, err
+	}
+	defer anchor.Close()
+	return stampOf(anchor)
+}
+
+// Recall returns what Keep last stored in the folder, or in the one that it was copied from. It returns nil if there is none.
+func Recall[T any](dir string) (*T, error) {
+	file, err := os.ReadFile(filepath.Join(dir, recordFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	record := new(T)
+	if err := errors.Join(durable.CheckSeal(file), json.Unmarshal(file, record)); err != nil {
+		return nil, err
+	}
+	return record, nil
+}
+
+// Keep stores a record for the next process that starts on the folder.
+func Keep(dir string, record any) error {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceFile(filepath.Join(dir, recordFile), durable.Seal(encoded))
+}
