@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/arbiter"
@@ -78,12 +79,16 @@ type ArbiterReply struct {
 type BriefingRequest struct {
 	From  view.Arbiter `json:"from"`
 	Knows view.History `json:"knows"`
+	// Unsure asks for a refusal unless the nodes have borne the leader's state out (M10).
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 // Arbiter puts an arbiter.Arbiter on the network. Every node and every manager has one.
 type Arbiter struct {
 	// Newest, if set, returns the newest view that this process knows of a view's chain. It may return nil if that is no newer, and must not block.
 	Newest func(view.Ref) *view.View
+	// Unsure makes it take bars up, but release none (M10).
+	Unsure atomic.Bool
 
 	self    view.Arbiter
 	started time.Duration
@@ -134,6 +139,8 @@ func (a *Arbiter) Answer(_ context.Context, request ArbiterRequest) (reply Arbit
 	anyManager := a.self.Manager && !request.Bar && request.To == view.Arbiter{Manager: true}
 	switch now := leaseclock.Now() - a.started; {
 	case a.logic == nil || request.Cluster != a.cluster || request.To != a.self && !anyManager:
+	case request.Bar && a.Unsure.Load():
+		a.logic.Bar(now, request.Views)
 	case request.Bar:
 		reply.Views = a.logic.Bar(now, request.Views)
 	default:

@@ -49,6 +49,8 @@ type NoteRequest struct {
 	Knows format.Range `json:"knows,omitzero"`
 	// Witness is the node that is meant. Another may have inherited its address, and must not count twice.
 	Witness string `json:"witness,omitempty"`
+	// Unsure says that the manager cannot yet tell that its disk is not an old one (M10).
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 // Caller returns who has sent the request.

@@ -42,6 +42,8 @@ type acceptor struct {
 	process, reached uint64
 	astray           bool               // see control.NoteReply
 	uprooted         *control.Uprooting // likewise, as of its last answer
+	// sure says that it is a manager which has called as one that is sure of its disk (M10).
+	sure bool
 }
 
 type holdFunc func(context.Context, control.NoteRequest) (control.NoteReply, error)
@@ -129,6 +131,7 @@ func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *
 		request := control.NoteRequest{Manager: self.Manager, Sender: self.Sender, Managers: self.Managers, To: self.To, Peers: self.Peers,
 			Placed: self.Placed, Group: n.keeper.Note().Panel.Group, Note: n.keeper.Outgoing(), Knows: format.Known}
 		request.Note.Term = max(request.Note.Term, n.foreseen)
+		request.Unsure = n.unsure()
 		asked := time.Now()
 		n.mu.Unlock()
 		call, cancel := context.WithTimeout(ctx, n.timing().Dial(noteTimeout))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/arbiter"
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -46,7 +47,11 @@ func (m *manager) spreadBars(ctx context.Context) {
 // brief answers an arbiter that has just started (L6). A leader that had been
 // deposed without knowing it could leave out a bar, so it confirms its majority first.
 func (m *manager) brief(ctx context.Context, request control.BriefingRequest) (arbiter.Briefing, error) {
-	if err := m.majority.confirm(ctx); err != nil {
+	err := m.majority.confirm(ctx)
+	if err == nil && request.Unsure {
+		m.observer.look(func(s *state, v sight) { err = plan.Vouch(s.Plan, v.seen) })
+	}
+	if err != nil {
 		return arbiter.Briefing{}, err
 	}
 	return m.machine.state().Plan.Brief(request.From, request.Knows)

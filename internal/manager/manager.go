@@ -146,6 +146,7 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 	var parts sync.WaitGroup
 	defer parts.Wait()
 	defer stop()
+	stamp := m.vouchForFolder()
 	parts.Go(func() {
 		monitor.Serve(alive, listeners[view.ControlPort], monitor.ControlConnections, m.controlAPI(), m.Logger)
 	})
@@ -184,6 +185,7 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 	parts.Go(func() { m.timers.watchLeader(alive) })
 	parts.Go(func() { m.followStances(alive) })
 	parts.Go(func() { m.awaitBriefing(alive) })
+	parts.Go(func() { m.awaitVouching(alive, stamp) })
 
 	select {
 	case <-ctx.Done():

@@ -28,6 +28,7 @@ type noteReplicator struct {
 	network      transport.Network
 	locate       func(node string) (addr string)
 	timing       func() view.Timing
+	unsure       func() bool // M10
 	logger       *slog.Logger
 	panelChanged wait.Signal // the panel has changed
 
@@ -47,7 +48,7 @@ func newNoteReplicator(m *manager) (*noteReplicator, error) {
 	}
 	own, err := folder.notes.Hold(control.NoteRequest{Manager: roster.self})
 	n := &noteReplicator{roster: roster, held: folder.notes, hub: m.hub, client: m.client, network: m.Network, locate: m.locate, timing: m.timing, logger: m.Logger,
-		panelChanged: wait.NewSignal(), keeper: notes.NewKeeper(roster.others(), term, own.Panel),
+		unsure: m.arbiter.Unsure.Load, panelChanged: wait.NewSignal(), keeper: notes.NewKeeper(roster.others(), term, own.Panel),
 		managers: map[string]*acceptor{}, witnesses: map[string]*acceptor{}, news: make(chan struct{})}
 	for _, name := range roster.others() {
 		n.managers[name] = &acceptor{due: wait.NewSignal()}
@@ -59,6 +60,9 @@ func newNoteReplicator(m *manager) (*noteReplicator, error) {
 func (n *noteReplicator) hold(request control.NoteRequest) (held notes.Note, err error) {
 	if err := n.admit(request.Caller(), request.OnlyReads()); err != nil {
 		return held, err
+	}
+	if !request.Unsure {
+		n.hearSure(request.Manager)
 	}
 	request.Group = "" // A manager with an empty disk must find its note without it.
 	return n.held.Hold(request)
