@@ -26,6 +26,8 @@ const (
 	SmallestJump = 10 * time.Second
 	// LongestDoubt gives people time to mend a time server. A longer jump ahead is never believed by waiting.
 	LongestDoubt = time.Hour
+	// mostCreep is how far ahead steps of under SmallestJump may take the trusted time. Any more add up to a jump.
+	mostCreep = time.Minute
 	// driftDivisor lets the time of day run 1/64 faster or slower than the steady clock, which is more than chain.MaxDrift.
 	driftDivisor = 64
 	// heedLeases is how long a node that has just got its time, and hears all its mates, still yields to a peer.
@@ -58,6 +60,7 @@ type belief struct {
 	trusted    offset
 	since      time.Duration // when it was first trusted, or the jump that led to it happened
 	heedsUntil time.Duration // see heedLeases
+	crept      time.Duration // how much of mostCreep is spent; it comes back at the rate of drift
 	jump       *jump         // nil unless most clocks are far from the trusted time
 }
 
@@ -130,6 +133,7 @@ func (c *Clock) Tick(now, timeOfDay time.Duration) {
 		// The time daemon corrects the hardware's drift, and the trusted time gets that much even with no peer to ask.
 		most := max(now-c.now, 0) / driftDivisor
 		c.belief.trusted += clamp(own-c.own, -most, most)
+		c.belief.crept = max(c.belief.crept-most, 0)
 	}
 	c.now, c.own = max(c.now, now), own
 	c.review()
@@ -230,21 +234,23 @@ func (c *Clock) follow(v vote) {
 		shown = heard // Too few to be believed, but they may be right.
 	}
 	if !far(shown, b.trusted) {
-		b.trusted, b.jump = shown, nil
+		step := min(shown-b.trusted, mostCreep-b.crept)
+		b.trusted, b.crept, b.jump = b.trusted+step, max(b.crept+step, 0), nil
 		return
 	}
 	told := c.peers.doubtUntil(b.trusted)
 	if b.jump == nil || far(shown, b.jump.to) {
-		wait := min(c.now-b.since, (shown - b.trusted).Abs(), LongestDoubt) // The old time deserves no longer than it had lasted.
+		b.jump = &jump{at: c.now}
 		if told == 0 {
-			wait = max(wait, 2*c.lease) // The first to see a jump leaves time for a peer with an older time to say so.
+			b.jump.until = c.now + 2*c.lease // The first to see a jump leaves time for a peer with an older time to say so.
 		}
-		b.jump = &jump{at: c.now, until: c.now + wait}
 	}
-	b.jump.to, b.jump.until = shown, max(b.jump.until, told)
+	// The wait grows with the jump, but the old time deserves no longer than it had lasted.
+	wait := min(b.jump.at-b.since, (shown - b.trusted).Abs(), LongestDoubt)
+	b.jump.to, b.jump.until = shown, max(b.jump.until, b.jump.at+wait, told)
 	b.jump.byMajority = b.jump.byMajority || v.near(shown) >= v.majority()
 	if c.now >= b.jump.until && !b.needsOperator() && v.carries(shown, c.quorum) {
-		c.belief = &belief{trusted: shown, since: b.jump.at}
+		c.belief = &belief{trusted: shown, since: b.jump.at, crept: b.crept}
 	}
 }
 

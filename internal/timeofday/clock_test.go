@@ -203,3 +203,24 @@ func TestAJumpOfExactlyAnHourNeverAsksForTheOperator(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallStepsAheadAddUpToAJump(t *testing.T) {
+	w := newWorld(5, time.Millisecond)
+	w.run(time.Hour, 500*time.Millisecond)
+	for skew := time.Duration(0); skew <= 2*time.Hour; skew += 8 * time.Second {
+		w.skewAll(skew)
+		w.run(time.Second, beat)
+	}
+	w.run(3*time.Hour, 500*time.Millisecond)
+	w.expect(t, 0, 2*time.Hour, 2*time.Minute)
+}
+
+func TestATimeDaemonsOccasionalStepsAreNoJump(t *testing.T) {
+	w := newWorld(3, time.Millisecond)
+	for skew := time.Duration(0); skew <= 3*time.Minute; skew += 9 * time.Second {
+		w.skewAll(skew)
+		w.run(time.Second, beat)
+		w.expect(t, skew, skew, 10*time.Millisecond)
+		w.run(11*time.Minute, 500*time.Millisecond)
+	}
+}
