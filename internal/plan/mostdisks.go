@@ -1,6 +1,10 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
 
 // This file is C8: with the setting restart-from=most, C3 does not wait for nodes that stay away.
 //
@@ -21,7 +25,7 @@ func (c *draft) mostMembers() int {
 func (c *draft) constantOffers(missing []string, offers []offer) []offer {
 	stays := slices.Clone(c.Former)
 	for _, m := range c.members {
-		stays = append(stays, Former{Node: m.Node, Since: m.Since, Until: c.View.Number})
+		stays = append(stays, Former{Node: m.Node, Since: view.FirstView(c.Stays, m.Member), Until: c.View.Number})
 	}
 	fromTheFirst := func(f Former) bool {
 		// A member that was moved to the end joined anew, but was in the view before too.
