@@ -18,7 +18,14 @@ func (r *Replica) knowsGaps() bool { return r.past.HasGapsUpTo(r.view) }
 // diverged reports whether this copy holds a history that its chain went on without (C5).
 func (r *Replica) diverged() bool {
 	last := r.log.last()
+	if !r.isMember() && r.past.InGap(last) && slices.ContainsFunc(r.log.entries, r.isWriteLostToCopies) {
+		return true
+	}
 	return !r.isMember() && r.past.InGap(last) && r.past.Diverged(last, r.log.surelyCommitted()) && !r.past.OnlyMarkersInGap(last, r.beforeMarker)
+}
+
+func (r *Replica) isWriteLostToCopies(e kv.Entry) bool {
+	return len(e.Effects) > 0 && r.past.LostToCopies(e.Position)
 }
 
 // beforeMarker returns the position before p, if this copy can show that its entry at p is a marker.

@@ -169,8 +169,8 @@ func (n *node) do(verb string, args []string) error {
 		n.Assign(n.now, &view.Assignment{View: n.newest, Learners: []view.Learner{{Node: n.name, Source: args[0]}}, Gaps: n.gaps, Forked: n.forked})
 	case "fence", "whole", "halt":
 		n.Assign(n.now, &view.Assignment{View: n.newest, Recovering: verb == "fence", Whole: verb == "whole", Halted: verb == "halt", Gaps: n.gaps})
-	case "gap":
-		n.gaps = append(n.gaps, view.Gap{After: n.log[len(n.log)-1].Position, Until: n.newest.Number + 1})
+	case "gap", "gap-from-copies":
+		n.gaps = append(n.gaps, view.Gap{After: n.log[len(n.log)-1].Position, Until: n.newest.Number + 1, FromCopies: verb != "gap"})
 	case "save":
 		n.saved = slices.Clone(n.log)
 	case "revert":

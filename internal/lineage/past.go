@@ -58,6 +58,12 @@ func (p *Past) InGap(at view.Position) bool { return view.InGap(p.gaps, at) }
 // sure is the last of its entries that it knows to have committed.
 func (p *Past) Diverged(tip, sure view.Position) bool { return p.InGap(tip) && p.InGap(sure) }
 
+// LostToCopies reports whether the chain went on without an entry, from restored folders alone. Only a true disk that lacks
+// a write shows that it was never acknowledged, so such a write counts as committed (C5).
+func (p *Past) LostToCopies(at view.Position) bool {
+	return slices.ContainsFunc(p.gaps, func(g view.Gap) bool { return g.FromCopies && g.Holds(at) })
+}
+
 // OnlyMarkersInGap reports whether a log is the very one that the chain went on from, but for the markers of later views.
 // On any other log a marker may have committed a write that the chain lacks, even one that ranks below the gap.
 // beforeMarker returns the position before an entry, if the log can show that the entry is a marker.

@@ -111,6 +111,7 @@ type node struct {
 	operators               atomic.Int32
 	slowDisk, leaving, busy atomic.Bool
 	servesNothing           atomic.Bool
+	restored                atomic.Bool  // see view.NodeReport
 	probedAt                atomic.Int64 // when the probe of the disk began, while it is under way
 	loaded                  atomic.Bool  // its small keys
 	busyUntil               atomic.Int64 // a chain.Time
@@ -177,6 +178,7 @@ func Run(ctx context.Context, options Options) error {
 	if n.witness, err = control.OpenWitness(n.Dir); err != nil {
 		return err
 	}
+	home := n.findHome()
 	n.tenures = storedTenures(n.store)
 	n.session = control.NewSession(control.SessionOptions{
 		Managers: n.Managers, Network: n.Network, Logger: n.Logger, Report: n.report, OnMap: n.onMap,
@@ -210,6 +212,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { n.probeDisk(n.ctx) })
 	n.background(func() { cutAtDeadDisk(n.ctx, n.diskStall, n.server.Cut) })
 	n.background(func() { n.runMovers(n.ctx) })
+	n.background(func() { n.settleHome(home) })
 	n.background(n.warm)
 	n.background(n.watchService)
 	n.background(n.measureUsage)
@@ -243,6 +246,7 @@ func (n *node) report() view.NodeReport {
 	report := view.NodeReport{Node: n.Info, Process: uint64(n.started), Stalls: n.stalls.Load(), Leaving: n.leaving.Load(), Busy: n.busy.Load()}
 	report.Loading = !n.loaded.Load()
 	report.Scanning, report.Ended = n.scanning(), n.ended
+	report.Restored = n.restored.Load()
 	report.Cluster, _ = n.store.Identity()
 	report.Formats = format.Known.From(n.store.Format())
 	if n.cluster.Load() == nil {

@@ -130,10 +130,14 @@ func (c *draft) awaitsBar(keep group, next *view.View) bool {
 	if c.leaseRuledOut(c.View.Arbiters) && c.leaseRuledOut(c.Outgoing) {
 		return false
 	}
+	c.bar()
+	return true
+}
+
+func (c *draft) bar() {
 	if !c.barred() {
 		c.Bar, c.changed = c.View.Number, true
 	}
-	return true
 }
 
 // leavesOutRunning reports whether next leaves out a member that may still run, of any view from Opened onward.

@@ -155,6 +155,8 @@ func (c *draft) diagnose() Diagnosis {
 		return d
 	case c.needsRecovery() && c.mayRunTwice():
 		return c.diagnoseMove()
+	case c.needsRecovery() && c.running() == 0 && c.twinsNeedBar():
+		return c.diagnoseBar()
 	case c.needsRecovery():
 		return c.diagnoseRecovery()
 	case len(c.Rivals) > 0:

@@ -89,6 +89,8 @@ func (c *draft) mend() {
 	case c.needsFirstView():
 		c.issueFirstView()
 	case c.needsRecovery() && c.mayRunTwice():
+	case c.needsRecovery() && c.twinsNeedBar():
+		c.bar()
 	case c.needsRecovery():
 		c.recover()
 	case c.removeQuarantined():

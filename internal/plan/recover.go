@@ -71,6 +71,7 @@ func (c *draft) recover() {
 	c.issue(0, members, fmt.Sprintf("recovered from the log of %s, which ends at %v", best.node.Name, best.log))
 	c.Chosen, c.Equals = c.View.Members[0], c.View.Members[1:equal]
 	c.noteGap(best, incomplete || rebuilt)
+	c.Gaps[len(c.Gaps)-1].FromCopies = !slices.ContainsFunc(offers, func(o offer) bool { return !o.node.heard.report.Restored })
 }
 
 // absentFollowers returns the absent members that are back and nearly level with the best log, and whether others may yet be.

@@ -10,8 +10,8 @@ import (
 )
 
 // Rule I9. A new process of a name proves that the last has ended only if both had one folder. One on another
-// machine may run on a copy. While any member has stayed put the first processes lack it, and so lose their leases,
-// unless they can do without it (L2, L5). That is left to the assumption that a name has one process.
+// machine may run on a copy, and one that finds its folder restored does. While any member has stayed put the first
+// processes lack it, and so lose their leases once the arbiters are barred.
 
 // movedFrom returns Node.MovedFrom, given the node's record and its latest word.
 func movedFrom(settings view.Settings, n Node, h *heard) string {
@@ -19,10 +19,14 @@ func movedFrom(settings view.Settings, n Node, h *heard) string {
 	if settings.Format < format.Nine {
 		return ""
 	}
-	if h == nil || h.report.Node.Machine == "" || h.report.Node.Machine == n.Machine {
-		return n.MovedFrom
+	switch {
+	case h == nil:
+	case h.report.Restored && h.report.Node.Addr != n.Addr: // At the same address, it has taken the first process's ports.
+		return cmp.Or(n.MovedFrom, n.Machine, n.Addr)
+	case h.report.Node.Machine != "" && h.report.Node.Machine != n.Machine:
+		return cmp.Or(n.MovedFrom, n.Machine)
 	}
-	return cmp.Or(n.MovedFrom, n.Machine)
+	return n.MovedFrom
 }
 
 // mayRunTwice reports whether every member that a restart waits for has changed machine, and those
@@ -35,6 +39,13 @@ func (c *draft) mayRunTwice() bool {
 		spared |= c.running()
 	}
 	return moved&^ended != 0 && moved|spared == c.everyone() && ended.size() < max(sizes.Quorum(), sizes.MinReplicas)
+}
+
+// twinsNeedBar reports whether enough first processes may be running to hold leases from the arbiters (L5).
+func (c *draft) twinsNeedBar() bool {
+	suspects := c.moves() &^ c.ended() &^ c.those(func(m *member) bool { return m.node.Lost })
+	stopped := c.everyone() &^ suspects &^ c.running()
+	return suspects != 0 && stopped.size() < c.binding().Quorum() && !(c.leaseRuledOut(c.View.Arbiters) && c.leaseRuledOut(c.Outgoing))
 }
 
 // moves returns the members whose incarnations ran on machines that their nodes have left.
@@ -50,7 +61,7 @@ func (c *draft) ended() group {
 }
 
 func (c *draft) diagnoseMove() Diagnosis {
-	return Diagnosis{Health: Down, Problem: "its members have come back on other machines, and may still be running on the old ones",
+	return Diagnosis{Health: Down, Problem: "its members have come back on other machines or on copies of their folders, and may still be running on the old ones",
 		WaitingFor: c.names(c.moves() &^ c.ended()), Remedy: "stop those nodes on their old machines, or power these off, and then run `picket node moved`"}
 }
 

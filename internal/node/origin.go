@@ -1,0 +1,67 @@
+package node
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/origin"
+	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// home is where a node's folder was last used. A folder that turns up as other files, or under another system, may be a copy.
+// Its original may then still be in use (I9), or have later writes (C5).
+type home struct {
+	File     string   `json:"file"`   // see origin.Stamp
+	System   string   `json:"system"` // a hash of /etc/machine-id
+	Managers []string `json:"managers"`
+	Restored bool     `json:"restored,omitempty"` // see view.NodeReport
+}
+
+// isRestoredFrom is false under other managers altogether: that is a copy of the whole cluster, which goes its own way (I5).
+func (h home) isRestoredFrom(last home) bool {
+	sameCluster := slices.ContainsFunc(h.Managers, func(addr string) bool { return slices.Contains(last.Managers, addr) })
+	return sameCluster && (last.Restored || h.File != last.File || h.System != last.System)
+}
+
+// findHome compares the folder with the last process's, and stores the outcome. A full disk must not stop the node.
+func (n *node) findHome() home {
+	stamp, err := origin.Of(n.Dir)
+	if err != nil {
+		n.Logger.Warn("cannot tell whether this folder is a copy", "error", err)
+		return home{}
+	}
+	system, _ := os.ReadFile("/etc/machine-id") // Most containers have none.
+	h := home{File: stamp.File, System: fmt.Sprintf("%x", sha256.Sum256(system)), Managers: n.Managers}
+	last, err := origin.Recall[home](n.Dir)
+	if err != nil {
+		n.Logger.Warn("cannot read where this folder was last used, so it counts as a copy", "error", err)
+	}
+	h.Restored = err != nil || last != nil && h.isRestoredFrom(*last)
+	n.keepHome(h)
+	return h
+}
+
+func (n *node) keepHome(h home) {
+	if err := origin.Keep(n.Dir, h); err != nil {
+		n.Logger.Warn("cannot store where this folder is in use", "error", err)
+	}
+	n.restored.Store(h.Restored)
+}
+
+// settleHome makes a restored folder the node's true one, once each of its logs has been in an open view or been dropped.
+func (n *node) settleHome(h home) {
+	mayBeOld := func(r view.Report) bool { return r.Opened == 0 && (r.Log == nil || r.Log.Seq > 0) }
+	for h.Restored && wait.Sleep(n.ctx, time.Second) {
+		if n.cluster.Load() == nil {
+			continue
+		}
+		if report := n.report(); len(report.Stored) == 0 && !slices.ContainsFunc(report.Replicas, mayBeOld) {
+			h.Restored = false
+			n.keepHome(h)
+		}
+	}
+}

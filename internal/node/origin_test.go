@@ -1,0 +1,38 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestACopiedFolderCountsAsRestoredUntilItHasRejoined(t *testing.T) {
+	restored := func(dir, manager string) bool {
+		n := &node{Options: Options{Dir: dir, Managers: []string{manager}, Logger: slog.New(slog.DiscardHandler)}}
+		n.findHome()
+		return n.restored.Load()
+	}
+	original := t.TempDir()
+	copyOf := func() string {
+		dir := filepath.Join(t.TempDir(), "copy")
+		if err := os.CopyFS(dir, os.DirFS(original)); err != nil {
+			t.Fatal(err)
+		}
+		return dir
+	}
+	for start := range 2 {
+		if restored(original, "m:1") {
+			t.Errorf("at start %d the original counts as restored", start)
+		}
+	}
+	twin := copyOf()
+	for start := range 2 {
+		if !restored(twin, "m:1") {
+			t.Errorf("at start %d a copy passes for the original", start)
+		}
+	}
+	if restored(copyOf(), "other:1") {
+		t.Error("a node of a copied cluster counts as restored")
+	}
+}
