@@ -22,7 +22,7 @@ type farewell struct {
 	Ended   []view.Incarnation `json:"ended"`
 }
 
-// recallEnded returns none on the same machine, where no manager needs them.
+// recallEnded returns none for the same folder on the same machine, where no manager needs them.
 func (n *node) recallEnded() []view.Incarnation {
 	var last farewell
 	file, err := os.ReadFile(filepath.Join(n.Dir, farewellFile))
@@ -32,7 +32,7 @@ func (n *node) recallEnded() []view.Incarnation {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.Logger.Warn("cannot read how the last process stopped", "error", err)
 	}
-	if err != nil || last.Machine == n.Info.Machine {
+	if err != nil || last.Machine == n.Info.Machine && !n.restored.Load() {
 		return nil
 	}
 	return last.Ended
@@ -47,7 +47,7 @@ func (n *node) incarnations() (all []view.Incarnation) {
 
 // bidFarewell takes this process's incarnations. It must serve nothing afterwards.
 func (n *node) bidFarewell(ended []view.Incarnation) {
-	if n.Info.Machine == "" || n.store.Format() < format.Nine {
+	if n.store.Format() < format.Nine {
 		return
 	}
 	encoded, _ := json.Marshal(farewell{Machine: n.Info.Machine, Ended: ended}) // It is a name and numbers.

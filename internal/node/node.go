@@ -164,7 +164,7 @@ func Run(ctx context.Context, options Options) error {
 	n.copiesIn, n.copiesOut, n.backups = n.newCopies(), n.newCopies(), n.newCopyStream()
 	n.movesIn, n.movesOut = n.newLeisure(quietMoveShare), n.newLeisure(quietMoveShare)
 	// Only now, holding the folder's lock, is it certain that the last process has ended (L3).
-	n.started, n.ended = now(), n.recallEnded()
+	n.started = now()
 	n.readTimeOfDay()
 	n.arbiter = control.NewArbiter(view.Arbiter{Name: n.Info.Name})
 	n.arbiter.Newest = n.newestView
@@ -179,6 +179,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	home := n.findHome()
+	n.ended = n.recallEnded()
 	n.tenures = storedTenures(n.store)
 	n.session = control.NewSession(control.SessionOptions{
 		Managers: n.Managers, Network: n.Network, Logger: n.Logger, Report: n.report, OnMap: n.onMap,
