@@ -26,14 +26,16 @@ hold. The rules are those of [the protocol](../docs/protocol.md).
   - A majority of the managers has forgotten or missed a change, and so has everyone who answers them as they start. Either every manager's disk is old, and no witness
     that knows better runs at that moment; or most of the witnesses are old or empty too, or were declared lost. A lone manager has no witnesses.
   - No node that knows of the change has reported to the leader yet.
-  - A chain can be carried on from its old view without such a node. Either a member has been running, cut off, ever since then, or every member that knew better has lost its disk or been declared lost.
+  - A chain can be carried on from its old view without such a node. Either a member has been running, cut off, ever since then, and so have half of the witnesses
+    (or the managers' folders were put back with no trace: M10); or every member that knew better has lost its disk or been declared lost.
     If three members have been running, cut off, ever since a takeover, they can serve old values without any new view, if most of their witnesses never heard of the bar, or have old disks too.
 
   That chain then serves old values, and takes writes, beside its true successor. Nothing within reach can tell. The alarm comes when the first node that knows
   better reports (within 32 changes of leader). It stops the writes and reads of every member that reaches a manager. A rebuild then keeps the history
   with the higher view and sets the other aside, and asks for consent to that.
 - A chain that was started again from old disks is halted if a disk returns with committed entries that the chain lacks (C5). Until that disk returns, nothing can tell, and old values are served.
-  A halted chain serves nothing until an operator chooses. A copy cannot always show that an entry committed: if the chain went on from an old disk of the very same view,
+  A halted chain serves nothing until an operator chooses. A copy cannot always show that an entry committed: if the chain went on from an old disk of the very same view, and not
+  from folders that all showed as restored (I9),
   the entries of the copy's last second before a crash look like writes that were still in flight. They are then set aside in a file, which status names, and the chain goes on without them (C7).
   A chain remembers its last eight restarts from all of its disks, and up to 32 with those that did without one, or while a node is away.
   A copy from before that does not halt it. Unless a member can show that it has the same history, the whole copy is set aside.

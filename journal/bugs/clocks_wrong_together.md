@@ -21,5 +21,12 @@ Script: `clocks_wrong_together`. **Fixed for a running cluster. The rest is an a
   Two more ideas were weighed, and not built. The managers' clocks would be further votes, but a time server that misleads most nodes misleads them too. And the time of the log's last entry shows a long gap at a start,
   but so does every outage of that length, after which rentals that have really ended would be served for another hour.
 - **Second fix.** With [one clock for each node](../time-of-day.md), a jump ahead of over an hour is believed only after `picket clock accept`. Clocks that are wrong when all nodes start remain, as shown above, and `docs/promises.md` assumes that they are not.
-- **Test.** The stories with `jump` or `skew` in `internal/chain/testdata/expiry`, and `TestALongJumpAheadWaitsForTheOperator` in `test`. `test/known/clocks_wrong_together.py` shows what is left.
+- **Third fix.** Steps of under 10 s were followed however fast they came, so 8 s each second took the time two hours ahead with no doubt.
+  Such steps now have an allowance of a minute, which comes back at 1/64 of the time that passes. The rest add up to a jump.
+  That alone failed its test: a jump kept the wait of its first size, 16 s, and was then believed at whatever size it had grown to. The wait now grows with it.
+- **Left.** A start with wrong clocks, as shown above. A jump of under an hour is still believed after its wait, and so, piece by piece, is a creep of under a second each second,
+  or one that outlasts the time for which the old clock had held. Asking the operator for each of those would close that. It was not built, since every correction of over 10 s by a time daemon
+  would then stop expiry until somebody acts.
+- **Test.** `TestSmallStepsAheadAddUpToAJump` and `TestATimeDaemonsOccasionalStepsAreNoJump` in `internal/timeofday`. The stories with `jump` or `skew` in `internal/chain/testdata/expiry`, and `TestALongJumpAheadWaitsForTheOperator` in `test`. `test/known/clocks_wrong_together.py` shows what is left.
 - **Cost.** After a jump that was right, expiry is late by as much, and writes to keys that are due get TRYAGAIN meanwhile. An answer to an ask has two more fields, which earlier releases ignore.
+  A daemon that slews ahead by over a minute at its top rate leaves the time up to 10 s behind, with short doubts.

@@ -10,5 +10,7 @@ Script: `known_arbiters_away`. **Partly fixed.** The rest is a [limit](../../doc
   The managers' side hears the same in both, so each witness that a takeover does without is one that those reads need. We first let three do. `drill takeover` then failed, since six witnesses of ten must keep a chain reading.
   We then let five do everywhere, and testing (`core_zone_and_managers_stop_reads`) showed that one zone of three, lost with every manager, stopped the reads of fifteen nodes.
   Status names `picket node lost`, and no longer says that it waits for managers that answer.
+- **Weighed again: a manager in every lease.** `Alone` of 0 already says that, so it needs no format, and all managers could then bar a chain by themselves. It was not built. A chain with one dead member would stop reading
+  whenever no manager runs, which `drill takeover` and `TestL5AZoneOfWitnessesMayGoWithEveryManager` forbid. That outage is likelier than the loss of two thirds of the witnesses, and no command ends it.
 - **Test.** The last stories of `internal/plan/testdata/takeover` and of `internal/chain/testdata/arbiters`, `TestL5AZoneOfWitnessesMayGoWithEveryManager` and `TestAChainThatWaitsForNodesNamesTheCommandThatEndsIt`. `test/known/known_arbiters_away.py` shows what is left.
 - **Cost.** Format 8. With more than ten witnesses, and no manager at all, a chain with silent members needs 7 of 11, 8 of 12 or 13, 9 of 14 or 10 of 15 witnesses to serve reads, where most were enough. That is outside promise 4, and ends with the outage, where the wait stopped writes too and needed an operator. Its nodes also ask the managers while a mate is silent; that load was not measured.

@@ -1,4 +1,4 @@
-"""Everything is killed within a second of a write. Four nodes come back on older disks, and the fifth at first on an empty folder, as when its disk is not
+"""Everything is killed within a second of a write. Four nodes come back on older snapshots of their devices, and the fifth at first on an empty folder, as when its disk is not
 mounted. It is then started on its true disk, which alone has the last acknowledged write. That is set aside in a file, which status reports,
 but the chain goes on without it. In the control the disk is there from the start."""
 from lib import *
@@ -10,6 +10,8 @@ def story():
         settle(c)
         assert c.ask("n1", "SET", "wallet", "old") == "OK"
         snapshot(c, *NODES[1:])
+        for n in NODES[1:]:
+            keep_inode(c.path(n), c.path(n + ".old"))
         time.sleep(3)
         assert c.ask("n1", "SET", "wallet", "paid") == "OK"  # A second later, every log would show that this had committed.
         c.stop(*NODES)

@@ -1,6 +1,7 @@
-"""Every member of a chain is cut off from the managers, and runs on. Each is started again elsewhere, on a copy of its folder.
-The chain goes on from the copies, and the first five still serve its old values. The control stops the first five."""
+"""Every member of a chain is cut off from the managers, and runs on. Each is started again elsewhere, on an exact copy of its device,
+with the same machine ID and --machine. The chain goes on from the copies, and the first five still serve its old values. The control stops the first five."""
 from lib import *
+from known_common import keep_inode
 
 
 def story():
@@ -10,6 +11,7 @@ def story():
         firsts, twins = [n + "-first" for n in names], tempfile.mkdtemp(dir=c.dir)
         for name, first in zip(names, firsts):
             subprocess.run(["cp", "-a", "--sparse=always", c.path(name), twins], check=True)
+            keep_inode(c.path(name), os.path.join(twins, name))
             c.running[first], c.ports[first], c.ports[name] = c.running.pop(name), c.ports[name], c.new_port()
         c.cut([(first, other) for first in firsts for other in MANAGERS + names])
         if CONTROL:
