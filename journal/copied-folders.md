@@ -17,7 +17,7 @@ Managers take the strict test because a false alarm costs them little: it matter
 
 **Options, all reasoned unless a result is given.**
 
-- *Hold back takeovers whenever all managers have restarted.* Tried earlier: it broke promise 4 for mere crashes of processes, at the simulator's seed 0. M10 gives that promise up only after a reboot or a new mount.
+- *Hold back takeovers whenever all managers have restarted.* Tried earlier: it broke promise 4 for mere crashes of processes, at the simulator's seed 0. M11 gives that promise up only after a reboot or a new mount.
 - *Let the managers' own witnesses vouch.* That list follows the living, so after 10 s the one cut-off member would vouch for itself. The views' witnesses change only after a view has opened.
 - *Let one sure manager vouch for the rest.* It may be the one that missed the change. It takes a majority.
 - *Give an unsure manager no briefing.* It would give no promises either, and one chain with dead witnesses would cost every other its reads in the next outage.

@@ -27,7 +27,7 @@ hold. The rules are those of [the protocol](../docs/protocol.md).
     that knows better runs at that moment; or most of the witnesses are old or empty too, or were declared lost. A lone manager has no witnesses.
   - No node that knows of the change has reported to the leader yet.
   - A chain can be carried on from its old view without such a node. Either a member has been running, cut off, ever since then, and so have half of the witnesses
-    (or the managers' folders were put back with no trace: M10); or every member that knew better has lost its disk or been declared lost.
+    (or the managers' folders were put back with no trace: M11); or every member that knew better has lost its disk or been declared lost.
     If three members have been running, cut off, ever since a takeover, they can serve old values without any new view, if most of their witnesses never heard of the bar, or have old disks too.
 
   That chain then serves old values, and takes writes, beside its true successor. Nothing within reach can tell. The alarm comes when the first node that knows

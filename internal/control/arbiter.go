@@ -79,7 +79,7 @@ type ArbiterReply struct {
 type BriefingRequest struct {
 	From  view.Arbiter `json:"from"`
 	Knows view.History `json:"knows"`
-	// Unsure asks for a refusal unless the nodes have borne the leader's state out (M10).
+	// Unsure asks for a refusal unless the nodes have borne the leader's state out (M11).
 	Unsure bool `json:"unsure,omitempty"`
 }
 
@@ -87,7 +87,7 @@ type BriefingRequest struct {
 type Arbiter struct {
 	// Newest, if set, returns the newest view that this process knows of a view's chain. It may return nil if that is no newer, and must not block.
 	Newest func(view.Ref) *view.View
-	// Unsure makes it take bars up, but release none (M10).
+	// Unsure makes it take bars up, but release none (M11).
 	Unsure atomic.Bool
 
 	self    view.Arbiter

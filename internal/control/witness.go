@@ -49,7 +49,7 @@ type NoteRequest struct {
 	Knows format.Range `json:"knows,omitzero"`
 	// Witness is the node that is meant. Another may have inherited its address, and must not count twice.
 	Witness string `json:"witness,omitempty"`
-	// Unsure says that the manager cannot yet tell that its disk is not an old one (M10).
+	// Unsure says that the manager cannot yet tell that its disk is not an old one (M11).
 	Unsure bool `json:"unsure,omitempty"`
 }
 

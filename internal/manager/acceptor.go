@@ -42,7 +42,7 @@ type acceptor struct {
 	process, reached uint64
 	astray           bool               // see control.NoteReply
 	uprooted         *control.Uprooting // likewise, as of its last answer
-	// sure says that it is a manager which has called as one that is sure of its disk (M10).
+	// sure says that it is a manager which has called as one that is sure of its disk (M11).
 	sure bool
 }
 

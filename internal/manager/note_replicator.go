@@ -28,7 +28,7 @@ type noteReplicator struct {
 	network      transport.Network
 	locate       func(node string) (addr string)
 	timing       func() view.Timing
-	unsure       func() bool // M10
+	unsure       func() bool // M11
 	logger       *slog.Logger
 	panelChanged wait.Signal // the panel has changed
 

@@ -10,7 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
-// This file is M10. All managers together can release a bar with no witness (V7), but all of them may have been put back to an
+// This file is M11. All managers together can release a bar with no witness (V7), but all of them may have been put back to an
 // earlier time. So a manager is unsure, and releases no bar, unless its folder has stayed in place since it was last sure.
 
 // vouchForFolder makes the manager sure at once if the folder is as its last sure process left it.

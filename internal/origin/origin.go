@@ -1,4 +1,4 @@
-// Package origin tells a folder from a copy of it (rules M10, I9 and C5).
+// Package origin tells a folder from a copy of it (rules M11, I9 and C5).
 //
 // Nothing in a folder's files can show that it is a copy, or an old one. But the file system gives each file a number and
 // times that no copying program can set. A copy of the whole device keeps even those, and shows only in being mounted anew.

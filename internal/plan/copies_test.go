@@ -65,7 +65,7 @@ func TestC5AGapSaysThatNoTrueDiskBoundsIt(t *testing.T) {
 	}
 }
 
-func TestM10ALeaderVouchesOnceHalfOfTheWitnessesHaveReported(t *testing.T) {
+func TestM11ALeaderVouchesOnceHalfOfTheWitnessesHaveReported(t *testing.T) {
 	for dead, vouches := range map[int]bool{2: true, 3: false} {
 		c := startFiveNodes(t, false)
 		c.do("kill", fiveNodes[:dead])

@@ -6,7 +6,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// Vouch is the leader's part of M10. It returns nil once the nodes have borne this State out: half of each chain's
+// Vouch is the leader's part of M11. It returns nil once the nodes have borne this State out: half of each chain's
 // witnesses have reported, and no node knows more. Those are as many as can release a bar with no manager (V7).
 //
 // It goes by the witnesses that the views name. The managers' own list follows the living, and so soon has only the nodes in reach.

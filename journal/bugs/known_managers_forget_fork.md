@@ -6,12 +6,12 @@ Scripts: `known_managers_forget_fork`. **Partly fixed.** The rest is an assumpti
 - **How it showed.** The member took the chain over from its old view, served an overwritten value and took writes. After the cut had healed and the alarm was up, both sides still served their own reads.
 - **Cause.** Nobody within the managers' reach knows of the later view.
 - **Fix.** The alarm now stops reads too, so the wrong answers end when the cut heals. For the fork itself we tried holding back takeovers, after all managers have restarted, until most witnesses have been heard. The script then held, and the simulator failed at seed 0: four nodes die, the three managers restart on sound disks, and writes must resume within 10 s. The two cannot be told apart. In both, three managers start and agree with each other, and one member reports that it lost its four mates and the managers at the same moment. So the guard would trade promise 4 in a plain power cut for a fault that takes three rolled-back disks and a partition, and we took it out.
-- **Second fix.** The guard is back, as M10, and [asks the file system](../copied-folders.md) what the messages cannot tell. A manager whose folder has stayed in place goes on as before.
+- **Second fix.** The guard is back, as M11, and [asks the file system](../copied-folders.md) what the messages cannot tell. A manager whose folder has stayed in place goes on as before.
   One that has been rebooted, mounted anew or restored releases no bar until most managers are sure of theirs, or half of the witnesses have reported. The script, with one member cut off, then held.
 - **Left.** Most witnesses are cut off along with the member, which the script now stages. Three members that have lost two mates and the managers are just what the managers find after an ordinary outage amid a failover,
   where writes must resume. If every manager's folder shows as a copy, they could wait for every node instead; that was not built. For snapshots of devices nothing can tell the two apart.
   Folders that are put back within one mount, with their inodes, also pass for current.
-- **Test.** `TestManagersOnRestoredFoldersLetNoLoneMemberTakeOver` in `test`, and `TestM10ALeaderVouchesOnceHalfOfTheWitnessesHaveReported` in `internal/plan`. The simulator has no folders, so M10 has no mutant there.
+- **Test.** `TestManagersOnRestoredFoldersLetNoLoneMemberTakeOver` in `test`, and `TestM11ALeaderVouchesOnceHalfOfTheWitnessesHaveReported` in `internal/plan`. The simulator has no folders, so M11 has no mutant there.
   `test/known/known_managers_forget_fork.py` shows what is left. `TestNeitherOfTwoHistoriesTakesWrites` in `test`, for the reads after the alarm.
 - **Cost.** If most managers reboot while most witnesses are dead, a chain that is down to one or two members waits for a witness, or for `picket node lost`.
   A container or a sandboxed service is mounted anew at each start, which counts as a reboot. See also `known_halted_chain_reads`.
