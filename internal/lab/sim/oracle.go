@@ -232,7 +232,7 @@ func (o *oracle) noteIssued(was, is *plan.Chain) {
 	if is.Gone != (len(is.View.Members) == 0) {
 		o.fail(ChainsEnd, "%v must have no members exactly if its chain has gone", is.View)
 	}
-	if is.Gone && !was.Gone && is.Slots != nil && !was.Recovering && !o.feedSpent {
+	if is.Gone && !was.Gone && is.Slots != nil && !o.feedSpent {
 		o.fail(ChainsEnd, "%v ends a chain whose feed has not run out", is.View)
 	}
 	if was.View.Number == 0 || was.View.Provisional || is.Gone {
