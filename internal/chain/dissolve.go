@@ -9,7 +9,7 @@ import "github.com/tallow-arcade/picket/internal/view"
 func (r *Replica) Dissolve(now Time, m *view.Map) (done bool) {
 	r.observe(now)
 	switch {
-	case !r.past.Ended(r.log.last()) || len(r.view.Members) > 0 || r.isBusy():
+	case !r.past.Ended(r.log.last()) || r.view.Number != r.past.View() || r.isBusy():
 	case r.log.last() == view.Position{}:
 		return true
 	case r.tenure.Epoch() > m.Chain(r.chain).Epoch: // The managers have forgotten a move, which may have given it slots (M4).

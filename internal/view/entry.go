@@ -69,7 +69,7 @@ func (e *Entry) AppendNodes(nodes []string) []string {
 		}
 		return nodes
 	}
-	for r := (fieldReader{rest: e.packed.Members}); r.more(); {
+	for r := e.packedMembers(); r.more(); {
 		nodes = append(nodes, r.member().Node)
 	}
 	return nodes

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Packed is an Assignment in the parts that change apart from each other. The parts that differ for each
@@ -19,6 +20,25 @@ type Packed struct {
 	Orders   string // the rest of the Assignment
 }
 
+// placeholder is packed as the one member of a chain that has gone, if a copy may yet return with another history (C9).
+// A node of the first release of format 9 drops any copy of a gone chain that has no member. This release never unpacks it.
+var placeholder = string(appendMembers(nil, Member{Node: "(gone)", Since: 1}))
+
+func appendMembers(fields []byte, members ...Member) []byte {
+	for _, m := range members {
+		fields = binary.LittleEndian.AppendUint64(appendText(fields, m.Node), uint64(m.Incarnation))
+		fields = binary.AppendUvarint(fields, uint64(m.Since))
+	}
+	return fields
+}
+
+func (e *Entry) packedMembers() fieldReader {
+	if e.packed.Members == placeholder {
+		return fieldReader{}
+	}
+	return fieldReader{rest: e.packed.Members}
+}
+
 // Pack returns the entry's parts.
 func (e *Entry) Pack() Packed {
 	if e.packed.Terms != "" {
@@ -26,12 +46,11 @@ func (e *Entry) Pack() Packed {
 	}
 	a := *e.Assignment()
 	p := Packed{Chain: a.View.Chain, Number: a.View.Number}
-	fields := make([]byte, 0, 256)
-	for _, m := range a.View.Members {
-		fields = binary.LittleEndian.AppendUint64(appendText(fields, m.Node), uint64(m.Incarnation))
-		fields = binary.AppendUvarint(fields, uint64(m.Since))
-	}
+	fields := appendMembers(make([]byte, 0, 256), a.View.Members...)
 	p.Members, fields = string(fields), fields[:0]
+	if a.Gone && p.Members == "" && slices.ContainsFunc(a.Gaps, func(g Gap) bool { return !g.GivenUp }) {
+		p.Members = placeholder
+	}
 	for _, l := range a.Learners {
 		fields = appendText(appendText(fields, l.Node), l.Source)
 	}
@@ -95,7 +114,7 @@ func (e *Entry) unpack() *Assignment {
 		panic(fmt.Sprintf("view: chain %d of the map is damaged: %v", p.Chain, err))
 	}
 	a.View.Chain, a.View.Number = p.Chain, p.Number
-	for r := (fieldReader{rest: p.Members}); r.more(); {
+	for r := e.packedMembers(); r.more(); {
 		a.View.Members = append(a.View.Members, r.member())
 	}
 	for r := (fieldReader{rest: p.Learners}); r.more(); {

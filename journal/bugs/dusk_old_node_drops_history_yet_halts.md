@@ -1,13 +1,12 @@
-# A returning node of 07516e4a drops a gone chain's last true copy, and the heir stays halted under "both are kept"
+# A returning node of 07516e4a dropped a gone chain's last true copy
 
-Scripts: `dusk_old_node_drops_history_yet_halts`. **Open.**
+Scripts: `dusk_old_node_drops_history_yet_halts`. **Fixed.**
 
 - **Found by** a new tester of the fixes to clocks and to a chain's end.
-- **How it showed.** As handover_true_disk_after_move, but the cluster is upgraded while the true machine is off, so it returns
-  with the old program. It drops the copy, and sets nothing aside. 25 s later the heir is still halted. Status says "both are
-  kept", and to wait for an aside file that cannot come.
-- **Cause.** By reading: the old node reports Diverged once, and then runs its unchecked `Dissolve`, since the map says Gone.
-  Nothing keeps it from that. It then still lists the chain in `Stored` (by the code: `cluster.found` never forgets a freed chain,
-  in the new program too), so `isRival` keeps the stored rival.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/dusk_old_node_drops_history_yet_halts.py`, which is expected to fail.
+- **How it showed.** The cluster was upgraded while the machine with a chain's true disk was off, and that chain was then merged and went. The machine returned with the old program,
+  and dropped the copy. The heir stayed halted, and status said that both histories were kept.
+- **Cause.** That program drops any copy of a gone chain whose view has no members.
+- **Fix.** If such a chain has a gap, the map on the wire gives it one placeholder member, so the old program keeps its copy. This release passes over the placeholder as it unpacks the map.
+  Not marking the chain as gone was weighed, but its feed's readers would then wait for members that do not exist.
+- **Test.** `TestOnlyAnEarlierReleaseSeesAMemberInAGoneChainWithAGap` in `internal/view`.
+- **Cost.** Nodes of `07516e4a` keep needless copies of such a chain too, until they are upgraded. They write no aside file until then either.

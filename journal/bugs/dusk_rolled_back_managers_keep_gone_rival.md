@@ -8,5 +8,8 @@ Scripts: `dusk_rolled_back_managers_keep_gone_rival`. **Open.**
   The other history stays on disk.
 - **Cause.** By reading: 08ff573b stores `Rivals` on gone chains and on heirs, with no new format. The old planner clears the
   heirs', and never reviews a gone chain's.
-- **Fix.** None has been tried yet.
+- **Fix.** None has been built. Three were weighed, by reading the old planner.
+  Nodes could halt the heirs of a halted gone chain by themselves, but old managers would never lift that. The gone chain's rivals could go in a field that
+  old managers drop, which mends `node forget`, but loses the halt for good if the node is down at the next upgrade.
+  The node could list the heirs as stored, which old managers heed only if it runs no replica of them. A new format level, which keeps old managers out, would do.
 - **Test.** `test/known/dusk_rolled_back_managers_keep_gone_rival.py`, which is expected to fail.
