@@ -18,7 +18,8 @@ func TestDrillsCatchBrokenLeases(t *testing.T) {
 	for _, m := range []struct{ rule, file, from, to, drill, claim string }{
 		{"V3", "node/gossip.go", "logic.Hear(now(), v)", "_ = logic", "moment --chains=128", "a node passes on the views"},
 		{"L5", "node/tick.go", "n.askArbiters()", "", "moment --chains=128", "silent members stop reads of clean keys"},
-		{"L6 release", "arbiter/arbiter.go", "now >= c.promisedUntil", "true", "takeover", "members that a takeover has left out"},
+		// Its stale reads end within a lease of the bar, and on busy cores a takeover and a write need more than a second.
+		{"L6 release", "arbiter/arbiter.go", "now >= c.promisedUntil", "true", "takeover --lease=4s", `members that a takeover has left out.*\n.* answers ".*before`},
 		{"L6 briefing", "plan/bar.go", "briefing.Bars, c.Bar", "briefing.Bars, 0*c.Bar", "takeover", "nor do they once their witnesses have restarted"},
 		{"V7", "plan/bar.go", "2*len(witnesses) <=", "2*(len(witnesses)-1) <=", "takeover", "no view leaves them out"},
 	} {
