@@ -57,6 +57,7 @@ type Session struct {
 	mapped   wait.Signal // latest has not been handed to OnMap
 	followed wait.Signal // history is not on disk yet
 	unled    wait.Signal // the leader has gone
+	led      wait.Signal // one has come
 	start    func(*link) // set by Run
 	began    time.Time   // likewise
 
@@ -89,7 +90,7 @@ type Session struct {
 func NewSession(options SessionOptions) *Session {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	return &Session{options: options, changed: wait.NewSignal(), mapped: wait.NewSignal(), followed: wait.NewSignal(),
-		unled: wait.NewSignal(), answered: make(chan struct{})}
+		unled: wait.NewSignal(), led: wait.NewSignal(), answered: make(chan struct{})}
 }
 
 // Run keeps in touch with the managers until ctx ends, and then returns nil.
@@ -141,6 +142,12 @@ func (s *Session) AwaitNoLeader(ctx context.Context) bool {
 	for s.HasLeader() && s.unled.Wait(ctx, time.Hour) {
 	}
 	return ctx.Err() == nil
+}
+
+// AwaitLeader waits until the node has a leader, or ctx ends. Only one goroutine may call it.
+func (s *Session) AwaitLeader(ctx context.Context) {
+	for !s.HasLeader() && s.led.Wait(ctx, time.Hour) {
+	}
 }
 
 // ConfirmMajority returns nil once the leader, asked after this call began, has
@@ -396,5 +403,7 @@ func (s *Session) setTerm(of *link, term uint64) {
 	if s.leader == nil {
 		s.answer(0, s.asked)
 		s.unled.Wake()
+	} else {
+		s.led.Wake()
 	}
 }

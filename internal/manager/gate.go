@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/hashicorp/go-hclog"
@@ -308,17 +309,17 @@ func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *
 		asked := time.Now()
 		*reply = raft.RequestPreVoteResponse{}
 		err := g.attempt(request, func() error { return g.NetworkTransport.RequestPreVote(id, to, request, reply) })
-		if reply.Granted || reply.Term > request.Term || !g.asksAgain(id, request) {
+		if reply.Granted || reply.Term > request.Term || !g.asksAgain(id, request, err) {
 			reply.Granted = reply.Granted && g.candidacy.accepts(g.manager.timing(), asked, time.Now())
 			return err
 		}
 	}
 }
 
-// asksAgain pauses, and reports whether a pre-vote's round still runs. Between regions a round lasts seconds.
-// A manager that returns, or that gives up on the old leader a moment later, should not wait for the next.
-func (g *gate) asksAgain(id raft.ServerID, request *raft.RequestPreVoteRequest) bool {
-	if !g.manager.timing().Distant() || !wait.Sleep(g.ctx, raftRedial) {
+// asksAgain pauses, and reports whether a pre-vote's round still runs. A manager that starts should not wait for the next round.
+// Nor should one that gives up on the old leader a moment later, between regions, where a round lasts seconds.
+func (g *gate) asksAgain(id raft.ServerID, request *raft.RequestPreVoteRequest, failure error) bool {
+	if !g.manager.timing().Distant() && !errors.Is(failure, syscall.ECONNREFUSED) || !wait.Sleep(g.ctx, raftRedial) {
 		return false
 	}
 	newest, _ := g.preVotes.Load(id)

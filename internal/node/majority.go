@@ -39,6 +39,10 @@ func (n *node) confirmMajorities(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		// The questions wait here, so that a new leader gets them at once, and not at each head's next beat.
+		election, stop := context.WithTimeout(ctx, majorityTimeout)
+		n.session.AwaitLeader(election)
+		stop()
 		for range len(n.majorityQuestions) {
 			asked = append(asked, <-n.majorityQuestions)
 		}

@@ -89,7 +89,7 @@ func (p *planner) repair() (done bool) {
 		c.welcomeBack(holders[c.View.Chain])
 		switch size := len(c.members); {
 		case c.waits():
-		case size >= p.safeSize() && !c.passed(c.Vacated, grace):
+		case size >= p.safeSize() && c.keepsPlace():
 			inGrace = min(inGrace, size)
 		case size > inGrace && !c.passed(c.Vacated, grace+yieldFor):
 			done = false
@@ -99,6 +99,12 @@ func (p *planner) repair() (done bool) {
 	}
 	lookFurther()
 	return done
+}
+
+// keepsPlace reports whether an empty place still waits for its node (C6). A new leader cannot yet tell that the node is away.
+// And after an outage of the managers, the writes that have waited should not have to queue behind hundreds of copies.
+func (c *draft) keepsPlace() bool {
+	return !c.passed(c.Vacated, grace) || !c.exceeds(c.leading, awayAfter)
 }
 
 // candidates returns the learners that are expected to join. The others are in quarantine.
