@@ -132,7 +132,7 @@ func (c *checkpoint) load(j job) (resumed bool, err error) {
 // startOver has the next run read everything again. The list stays until then.
 func (c *checkpoint) startOver() error {
 	if len(c.Partial) == 0 && c.Read == nil {
-		return os.RemoveAll(c.path) // An empty file of lines has made no checkpoint.
+		return os.RemoveAll(c.path)
 	}
 	c.progress = progress{job: job{Target: c.Target, Cluster: c.Cluster}, Read: c.Read, Partial: c.Partial}
 	return c.save()

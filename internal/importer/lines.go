@@ -77,8 +77,10 @@ func spoolLines(ctx context.Context, lines io.Reader, sorted *spool) error {
 			err = errors.New(`it is not an array of a command, a key and more, such as ["SET","wallet","100"], with strings, numbers or {"base64":"..."}`)
 		}
 		if err == io.EOF && marks.IsCutShort() {
-			return refuse("the export was cut short: it has its first line, but not its last; nothing was imported. " +
+			return refuse("the export was cut short: it has only one of its first and last lines; nothing was imported. " +
 				"If you left lines out on purpose, pipe the rest through `jq -c .`")
+		} else if err == io.EOF && number == 1 {
+			return refuse("there are no lines, as when an export has failed or matched no key; nothing was imported")
 		} else if err == io.EOF {
 			return nil
 		} else if err != nil {

@@ -48,8 +48,9 @@ func TestLinesAreReadHoweverTheyWereSaved(t *testing.T) {
 			t.Errorf("%s gives %v", bad, err)
 		}
 	}
-	_, err := Load(t.Context(), s.Options, strings.NewReader(""))
-	must(t, err)
+	if _, err := Load(t.Context(), s.Options, strings.NewReader("")); !errors.As(err, new(Refusal)) {
+		t.Errorf("an empty file gives %v", err)
+	}
 	s.expectInPicket(nil)
 }
 
@@ -65,6 +66,7 @@ func TestAFileThatIsCutShortOrDamagedIsRefusedWithTheCause(t *testing.T) {
 	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(`["SET","a","?"]`)
 	for text, cause := range map[string]string{
 		lines[0]:                   "cut short",
+		lines[1] + lines[2]:        "cut short",
 		lines[0] + lines[1]:        "cut short",
 		lines[0] + export.String(): "cut short",
 		strings.Replace(wide, "?\x00", "\x3d\xd8", 1): "surrogate",

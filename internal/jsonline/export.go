@@ -60,5 +60,5 @@ func (m *Marks) Write(more []byte) (int, error) {
 	return len(more), nil
 }
 
-// IsCutShort reports whether an export has begun and not ended.
-func (m *Marks) IsCutShort() bool { return m.open > 0 }
+// IsCutShort reports whether an export lacks its first line or its last.
+func (m *Marks) IsCutShort() bool { return m.open != 0 }
