@@ -66,10 +66,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := describeBackup(c.Location+" holds", m); err != nil || !m.CutAt.IsZero() {
-		return err
-	}
-	return exitPartial
+	return describeBackup(c.Location+" holds", m)
 }
 
 type archiveCommand struct {
@@ -100,7 +97,7 @@ func (c *archiveCommand) Run(ctx context.Context) error {
 // instant is exact enough to be given back as --to.
 func instant(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
 
-// describeBackup prints what a backup holds. Of a partial one it prints what it lacks too, and returns exitPartial.
+// describeBackup prints what a backup holds. It returns exitPartial if that lacks a cut, or chains, which it prints too.
 func describeBackup(lead string, m *backup.Manifest) error {
 	plain, stored := m.Bytes()
 	content := fmt.Sprintf("%.1f MB stored in %.1f MB, as of the cut at %s", float64(plain)/1e6, float64(stored)/1e6, instant(m.CutAt))
@@ -110,6 +107,9 @@ func describeBackup(lead string, m *backup.Manifest) error {
 	missing := m.Missing()
 	if len(missing) == 0 {
 		fmt.Printf("%s backup %s: %d chains, %s\n", lead, m.ID(), m.ChainCount(), content)
+		if m.MissedCut() {
+			return exitPartial
+		}
 		return nil
 	}
 	fmt.Printf("%s PARTIAL backup %s: only %d of %d chains, %s\n", lead, m.ID(), m.ChainCount()-len(missing), m.ChainCount(), content)

@@ -51,6 +51,8 @@ func (c *exportCommand) Run(ctx context.Context) (err error) {
 	}
 	if len(e.Gaps) > 0 {
 		fmt.Fprintf(os.Stderr, "The export is PARTIAL:\n%v\n", errors.Join(e.Gaps...))
+	}
+	if len(e.Gaps) > 0 || e.MissedCut() {
 		return exitPartial
 	}
 	return nil

@@ -49,6 +49,10 @@ func (c Cut) Stored() (total int64) {
 	return total
 }
 
+func (c Cut) equal(other Cut) bool {
+	return c.At.Equal(other.At) && maps.EqualFunc(c.Changes, other.Changes, slices.Equal)
+}
+
 const cutsFolder = "cuts/"
 
 // cutName counts from 1, and the backup's own cut is in its manifest.
@@ -150,22 +154,28 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 		return errors.New("--encrypt-to lacks a key to which that backup is encrypted, and which could then no longer restore it; to change keys, choose a new folder")
 	}
 	var cuts, nextRound int64
+	var last Cut
+	own, left := ownership{s, m.ID(), m.Began}, s.findLeftovers(ctx, m)
 	err = s.eachCut(ctx, func(cut Cut) (bool, error) {
-		cuts, nextRound = cuts+1, cut.NextRound
+		cuts, nextRound, last = cuts+1, cut.NextRound, cut
+		left.spare(cut)
 		return true, m.extend(cut)
 	})
 	if err != nil {
 		return err
 	}
+	if len(left) > 0 {
+		s.deleteLeftovers(ctx, left)
+	}
 	a.Began(m)
 
-	r := &archiver{Archiving: a, cuts: cuts, follower: newFollower(c, s)}
+	r := &archiver{Archiving: a, own: own, cuts: cuts, last: last, follower: newFollower(c, s)}
 	for id, files := range m.Chains {
 		if len(files.files()) > 0 || files.Retired {
 			r.add(view.ChainID(id), &followed{ChainFiles: ChainFiles{File: File{Position: files.end()}, Retired: files.Retired}, tenure: m.tenureOf(view.ChainID(id))})
 		}
 	}
-	if r.tailer, err = newTailer(ctx, c, s, r.ends(), nextRound); err != nil {
+	if r.tailer, err = newTailer(ctx, c, own, r.ends(), nextRound); err != nil {
 		return err
 	}
 	if err = s.expectCount(ctx, m, cuts, nextRound); err == nil {
@@ -189,7 +199,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 			if errors.Is(err, errMoving) {
 				next = time.Now().Add(min(a.Every, time.Second))
 			}
-			if r.unwritten == nil {
+			if r.unwritten == nil && !errors.Is(err, errNoManifest) {
 				err = r.advance(ctx, r.readable(ctx, r.active()), nil) // The chains that work must not fall off their feeds.
 			}
 		} else if err == nil {
@@ -204,7 +214,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 }
 
 func endsArchive(err error) bool {
-	return errors.Is(err, errFellOff) || errors.Is(err, errOtherPast) || errors.Is(err, errRival)
+	return errors.Is(err, errFellOff) || errors.Is(err, errOtherPast) || errors.Is(err, errRival) || errors.Is(err, errReplaced)
 }
 
 var errRival = errors.New("another command has added to this archive")
@@ -212,7 +222,9 @@ var errRival = errors.New("another command has added to this archive")
 type archiver struct {
 	Archiving
 	*follower
+	own  ownership
 	cuts int64
+	last Cut
 	// unwritten is a cut whose changes are stored, while it may or may not be.
 	unwritten *Cut
 
@@ -232,7 +244,7 @@ func (r *archiver) announce(ctx context.Context) {
 	telling.Wait()
 }
 
-// shortestPruning leaves time to list the rounds and delete some, however often the cuts come.
+// shortestPruning leaves time to delete some rounds, however often the cuts come.
 const shortestPruning = 2 * time.Second
 
 // prune deletes needless rounds for as long as may pass between two cuts. An outage leaves thousands, and the rest go after later cuts.
@@ -242,15 +254,17 @@ func (r *archiver) prune(ctx context.Context) {
 	r.tailer.forget(ctx, r.ends(), r.covered)
 }
 
-// expectLastCut fails if the location has lost the end of the archive, since no later cut could then be restored.
+// expectLastCut fails if the location has lost the end of the archive, or has another's, since no later cut could then be restored.
 func (r *archiver) expectLastCut(ctx context.Context) error {
-	name := manifestName
-	if r.cuts > 0 {
-		name = cutName(r.cuts)
+	if err := r.own.expect(ctx); err != nil || r.cuts == 0 {
+		return err
 	}
-	found, err := r.storage.Exists(ctx, name)
-	if err == nil && !found {
-		err = fmt.Errorf("%s no longer has %s; mount its disk or put the file back, or else start another archive in a new folder", r.storage.location, name)
+	var stored Cut
+	err := r.storage.getJSON(ctx, cutName(r.cuts), &stored)
+	if gcerrors.Code(err) == gcerrors.NotFound {
+		err = fmt.Errorf("%s no longer has %s%s", r.storage.location, cutName(r.cuts), lostFileCure)
+	} else if err == nil && !stored.equal(r.last) {
+		err = errRival
 	}
 	return err
 }
@@ -306,14 +320,14 @@ func (r *archiver) write(ctx context.Context) error {
 		var stored Cut
 		if r.storage.getJSON(ctx, name, &stored) != nil {
 			return err
-		} else if !stored.At.Equal(cut.At) || !maps.EqualFunc(stored.Changes, cut.Changes, slices.Equal) {
+		} else if !stored.equal(cut) {
 			return errRival
 		}
 	}
 	if err := r.storage.count(ctx, "", r.cuts, r.cuts+1); err != nil {
 		return err
 	}
-	r.cuts, r.unwritten = r.cuts+1, nil
+	r.cuts, r.last, r.unwritten = r.cuts+1, cut, nil
 	r.Added(cut)
 	return nil
 }

@@ -143,6 +143,10 @@ func (s *source) checkRecent(ctx context.Context) error {
 type tailer struct {
 	*cluster
 	storage *storage
+	own     ownership
+	// undeleted has the rounds up to noted that may still be stored. Listing them for each pruning could take all of its time.
+	undeleted []int64
+	noted     int64
 	// written is the newest round that is stored.
 	written atomic.Int64
 	// counted is the newest that has been counted.
@@ -160,8 +164,9 @@ type tailer struct {
 	probing sync.WaitGroup
 }
 
-func newTailer(ctx context.Context, c *cluster, s *storage, cut []view.Position, nextRound int64) (*tailer, error) {
-	t := &tailer{cluster: c, storage: s, moved: wait.NewSignal(), at: slices.Clone(cut), failures: make([]int, len(cut))}
+func newTailer(ctx context.Context, c *cluster, own ownership, cut []view.Position, nextRound int64) (*tailer, error) {
+	s := own.storage
+	t := &tailer{cluster: c, storage: s, own: own, moved: wait.NewSignal(), at: slices.Clone(cut), failures: make([]int, len(cut))}
 	t.lastCut.Store(&cut)
 	earlier, err := s.rounds(ctx)
 	if err == nil {
@@ -171,6 +176,7 @@ func newTailer(ctx context.Context, c *cluster, s *storage, cut []view.Position,
 		return nil, err
 	}
 	t.written.Store(slices.Max(append(earlier, t.counted, nextRound-1, 0)))
+	t.undeleted, t.noted = earlier, t.written.Load()
 	return t, t.count(ctx)
 }
 
@@ -227,10 +233,12 @@ func (t *tailer) addRound(ctx context.Context) error {
 			}
 			return encoder.Encode(s)
 		})
-		if err == nil && slices.Equal(reached, t.at) {
+		if err != nil {
+			return err
+		} else if slices.Equal(reached, t.at) {
 			return errNothingNew
 		}
-		return err
+		return t.own.expect(storing)
 	})
 	switch {
 	case err == nil:
@@ -325,10 +333,14 @@ func (l link) span(id view.ChainID, from view.Position) (*span, error) {
 // forget deletes the rounds up to one that was stored before a cut began. Any that stays only takes room, and goes after the next cut.
 func (t *tailer) forget(ctx context.Context, cut []view.Position, through int64) {
 	t.lastCut.Store(&cut)
-	rounds, _ := t.storage.rounds(ctx)
-	for _, number := range rounds {
-		if number <= through {
-			t.storage.Delete(ctx, roundName(number))
-		}
+	for ; t.noted < through; t.noted++ {
+		t.undeleted = append(t.undeleted, t.noted+1)
 	}
+	t.undeleted = slices.DeleteFunc(t.undeleted, func(number int64) bool {
+		if number > through || ctx.Err() != nil {
+			return false
+		}
+		err := t.storage.Delete(ctx, roundName(number))
+		return err == nil || gcerrors.Code(err) == gcerrors.NotFound
+	})
 }

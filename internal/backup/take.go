@@ -86,7 +86,7 @@ func take(ctx context.Context, options Options, location string, forArchive bool
 	} else if err != nil {
 		return nil, fmt.Errorf("%w; the cluster is unchanged, and %s holds no usable backup; run the same command again to carry on", err, location)
 	}
-	f.tidy(ctx, m)
+	s.deleteLeftovers(ctx, s.unnamedBy(ctx, m, f.earlier != nil))
 	return m, nil
 }
 
@@ -129,6 +129,9 @@ func (f *follower) finishAtCut(ctx context.Context) (at stamp, layout view.Layou
 	layout, err = f.likelyLayout()
 	return stamp{}, layout, err
 }
+
+// MissedCut reports whether the backup had to do without a cut. The formats before 3 sought none.
+func (m *Manifest) MissedCut() bool { return m.Version >= unmovedFormat && m.CutAt.IsZero() }
 
 // copyChain tries each member in turn.
 func (f *follower) copyChain(ctx context.Context, id view.ChainID) (saved *followed, err error) {

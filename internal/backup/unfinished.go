@@ -3,10 +3,8 @@ package backup
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"path"
 	"slices"
 	"strings"
@@ -135,34 +133,4 @@ func (f *follower) carryOn(ctx context.Context, id view.ChainID) *followed {
 		return nil
 	}
 	return kept
-}
-
-// tidy follows the manifest. It deletes the notes, and whatever else earlier attempts have left.
-func (f *follower) tidy(ctx context.Context, m *Manifest) {
-	needed := map[string]bool{}
-	names, err := f.storage.names(ctx, "")
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "chain-") })
-	for i, files := range m.Chains {
-		id := view.ChainID(i)
-		needed[snapshotName(id, files.File)] = true
-		for _, file := range files.Changes {
-			needed[changesName(id, file)] = true
-		}
-		if f.earlier != nil {
-			changes, unlisted := f.storage.names(ctx, changesFolder(id))
-			names, err = append(names, changes...), errors.Join(err, unlisted)
-		}
-	}
-	if err != nil && f.earlier != nil {
-		slog.Warn("cannot list the files of an earlier attempt, so some may not be deleted", "error", err)
-	}
-	f.storage.Delete(ctx, unfinishedName) // It has no data, and nor has a note.
-	eachName(names, func(name string) {
-		if needed[name] {
-			return
-		}
-		if err := f.storage.Delete(ctx, name); err != nil && !strings.HasSuffix(name, noteSuffix) {
-			slog.Warn("cannot delete a file of an earlier attempt, which may be unencrypted or hold erased data", "file", name, "error", err)
-		}
-	})
 }
