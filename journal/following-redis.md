@@ -162,6 +162,17 @@ compare them all in a second run.
 **A new tester then broke it** in eight ways (`bugs/carry_*`). Two came of evidence that was too weak: an offset saved after the copy, and a key that
 differed only because it had not been copied yet. Five were sound moves that the new checks stopped. I had tested what each check refuses, and too little of what it must let through.
 
+**The next tester** found three more ways in which a lost key passed for a deleted one (`bugs/crate_*`). The proof was about the masters of the last look, and the
+question is about a key: *has every process that may have held it since then kept all that it had?* A new master, a receiver's heir and a replica's master had held
+keys and were never asked. And `evicted_keys` answers only for the time since a reset. So a sighting now has slots and a time, and a count has its reset.
+
+| Option (reasoned; only the last was built) | Against |
+|---|---|
+| Delete only a key whose deletion was heard | Redis names an evicted key just as it names a deleted one, and nothing is heard between two runs |
+| Balance the keys that `MIGRATE` sent against those received | The sender counts calls and not keys, and an atomic migration counts neither |
+| Prove every key after each move or reset | Under a writer, each sound reshard would end in `--same-source` |
+| **Ask each holder, and prove by keys only the slots that one cannot answer for** | It trusts `uptime_in_seconds`, and this command's clock |
+
 **Still open.**
 
 - [An idle writer that keeps its rights](bugs/movein_k14_safe_beside_idle_writer.md).
@@ -170,6 +181,8 @@ differed only because it had not been copied yet. Five were sound moves that the
 - Without scripts, a client's move of a field's deadline between the read and the TXN is lost.
 - A drained master that is shut down before the next look, or was the only one, needs `--same-source`. One that migrated some keys, and had its
   other slots taken by force while it stayed up, passes for drained.
+- Between two looks, a slot that goes to a master which loses keys, if it then comes back or that master gives up all its slots.
+- Between two looks, a policy that is changed from `noeviction` and back, with evictions and a reset.
 - A reply's size is an estimate from 64 members. If it is far too low, Redis may still evict; the import then fails, and deletes nothing.
 - A plain import from another Picket does not notice writes during its run.
 - On Valkey 9.1, a `BITFIELD` that fails by overflow is reported to make a key of zeros without naming it. That was not attempted.

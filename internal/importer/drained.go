@@ -3,17 +3,27 @@ package importer
 import (
 	"context"
 	"slices"
+	"time"
 )
 
 // holding is one look at a master of a cluster.
 type holding struct {
-	Addr       string `json:"addr"`
-	Migrations int64  `json:"migrations"`
-	IsEmpty    bool   `json:"empty"`
+	Addr       string   `json:"addr"`
+	Migrations int64    `json:"migrations"`
+	IsEmpty    bool     `json:"empty"`
+	Slots      []string `json:"slots"`
+	startedBy  time.Time
+}
+
+// startedBy returns a time, on this command's clock, by which the process was running. Its uptime counts its own clock's ticks.
+func startedBy(info map[string]string) time.Time {
+	sinceTick := time.Duration(integer(info["server_time_usec"])) * time.Microsecond % time.Second
+	return time.Now().Add(time.Duration(1-integer(info["uptime_in_seconds"]))*time.Second - sinceTick)
 }
 
 func migrationsIn(stats map[string]string) int64 {
-	return integer(parseFields(stats["cmdstat_migrate"])["calls"])
+	atomic := parseFields(stats["cmdstat_cluster|migrateslots"]) // Valkey 9's way
+	return integer(parseFields(stats["cmdstat_migrate"])["calls"]) + integer(atomic["calls"]) - integer(atomic["failed_calls"])
 }
 
 // wasDrained reports whether a cluster's master needs no heir, since it has handed its keys to the others. It must say so
@@ -29,6 +39,6 @@ func (o *origin) wasDrained(ctx context.Context, src *source, then history) bool
 		}
 	}
 	info, err := askInfo(ctx, reaching(o.options, held.Addr, o.last.Nodes[held.Addr]), held.Addr, catchUpPatience, "all")
-	return err == nil && info["run_id"] == then.Process && integer(info["evicted_keys"]) <= then.Evicted &&
+	return err == nil && info["run_id"] == then.Process && evictionsIn(info).noneSince(then.evictions) &&
 		(held.IsEmpty || migrationsIn(info) > held.Migrations)
 }

@@ -137,11 +137,8 @@ func (f *follower) followOnce(ctx context.Context) error {
 		return f.unreachable(err)
 	}
 	defer src.close()
-	if !f.takesForSame(src, f.origin.owed(ctx, src)) {
-		f.board.update(func(s *Status) { s.State, s.Compared, s.Total = Comparing, 0, src.keys })
-		if err := f.proveByKeys(ctx, src); err != nil {
-			return err
-		}
+	if err := f.prove(ctx, src); err != nil {
+		return err
 	}
 	if err := f.origin.accept(ctx, src); err != nil {
 		return err
@@ -162,10 +159,8 @@ func (f *follower) followOnce(ctx context.Context) error {
 		return err
 	}
 	defer changes.close()
-	if src.nodes == nil { // A cluster has no SWAPDB.
-		if src.seal, err = src.shards[0].putSeal(ctx); err != nil {
-			return err
-		}
+	if err := f.origin.putSeals(ctx, src); err != nil {
+		return err
 	}
 	writes, err := src.countWrites(ctx)
 	if err != nil {

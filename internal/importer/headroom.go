@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -33,8 +32,7 @@ const (
 
 // headroom paces the reads of a server that may evict.
 type headroom struct {
-	turn    sync.Mutex
-	evicted int64 // before the import looked
+	turn sync.Mutex
 }
 
 // headroomOf returns nil for a server that never evicts.
@@ -44,11 +42,11 @@ func headroomOf(info map[string]string) (*headroom, error) {
 	} else if freeBytes(info) <= 0 {
 		return nil, errNoHeadroom
 	}
-	return &headroom{evicted: integer(info["evicted_keys"])}, nil
+	return new(headroom), nil
 }
 
 func mayEvict(info map[string]string) bool {
-	return integer(info["maxmemory"]) > 0 && cmp.Or(info["maxmemory_policy"], "noeviction") != "noeviction"
+	return integer(info["maxmemory"]) > 0 && hasEvictingPolicy(info)
 }
 
 func freeBytes(info map[string]string) int64 {
@@ -96,16 +94,13 @@ func requestsOf(queries []query) (requests [][]string) {
 }
 
 func (s *shard) howManyFit(ctx context.Context, costs []int64) (count int, _ error) {
-	replies, err := s.scan(ctx, []string{"INFO", "memory"}, []string{"INFO", "stats"})
+	replies, err := s.scan(ctx, []string{"INFO", "memory"})
 	if err != nil {
 		return 0, err
 	}
 	memory, err := parseInfo(replies[0])
-	stats, statsErr := parseInfo(replies[1])
-	if err := cmp.Or(err, statsErr); err != nil {
+	if err != nil {
 		return 0, err
-	} else if integer(stats["evicted_keys"]) > s.headroom.evicted {
-		return 0, errEvicted
 	} else if !mayEvict(memory) {
 		return len(costs), nil
 	}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // An address says nothing of the data behind it: another Redis may answer there, or the same one with an empty or old
@@ -21,16 +23,16 @@ import (
 type history struct {
 	Process string `json:"process"`
 	// Stream is its replication ID, and Offset its place there.
-	Stream  string `json:"stream"`
-	Offset  int64  `json:"offset"`
-	Evicted int64  `json:"evicted"`
+	Stream string `json:"stream"`
+	Offset int64  `json:"offset"`
+	evictions
 	// parent is the stream that it followed before it was promoted, and partedAt the first offset that it lacks of that.
 	parent   string
 	partedAt int64
 }
 
 func historyOf(process string, info map[string]string) history {
-	h := history{Process: process, Stream: info["master_replid"], Offset: integer(info["master_repl_offset"]), Evicted: integer(info["evicted_keys"])}
+	h := history{Process: process, Stream: info["master_replid"], Offset: integer(info["master_repl_offset"]), evictions: evictionsIn(info)}
 	if strings.Trim(info["master_replid2"], "0") != "" {
 		h.parent, h.partedAt = info["master_replid2"], integer(info["second_repl_offset"])
 	}
@@ -45,7 +47,10 @@ func integer(text string) int64 {
 
 // continues reports whether only clients' writes and deadlines lie between the two.
 func (now history) continues(then history) bool {
-	if now.Process == then.Process && now.Evicted > then.Evicted || now.Process != then.Process && now.Evicted > 0 {
+	if now.Process != then.Process {
+		then.evictions = evictions{}
+	}
+	if !now.noneSince(then.evictions) {
 		return false
 	} else if now.parent != "" && now.parent == then.Stream {
 		return now.partedAt > then.Offset
@@ -91,7 +96,7 @@ func (now lineage) continues(then lineage) bool {
 func (now lineage) id() string {
 	sum := xxhash.New()
 	for _, h := range now {
-		fmt.Fprintln(sum, h.Process, h.parent, h.Evicted)
+		fmt.Fprintln(sum, h.Process, h.parent, h.Evicted, h.Since)
 	}
 	return fmt.Sprintf("%016x", sum.Sum64())
 }
@@ -101,19 +106,37 @@ func (o *Options) takesForSame(src *source, earlier lineage) bool {
 }
 
 func (o *Options) unproved(src *source, difference string) error {
-	return refuse("the source may not be the one that %s is of: it is another Redis, or has restarted, evicted keys, lost a master or lost writes in a failover, "+
+	return refuse("the source may not be the one that %s is of: it is another Redis, or has restarted, evicted keys or reset its count of those, lost a master or lost writes in a failover, "+
 		"and %s. If its data is the right one, run this again with --same-source %s. For another Redis, use another --dir",
 		o.Dir, difference, src.lineage.id())
 }
 
-// proveByKeys fails unless the source has every key that was brought, as it was brought, but for what has run out.
-func (f *follower) proveByKeys(ctx context.Context, src *source) error {
+// prove fails unless a key that the source lacks has been deleted by a client, or has run out.
+func (f *follower) prove(ctx context.Context, src *source) error {
+	if f.SameSource == src.lineage.id() {
+		return nil
+	} else if err := f.origin.noteEvictions(src); err != nil {
+		return err
+	}
+	earlier := f.origin.owed(ctx, src)
+	if !src.lineage.continues(earlier) {
+		return f.proveByKeys(ctx, src, func(string) bool { return false })
+	} else if doubted := f.origin.doubtedSlots(src, earlier); len(doubted) > 0 {
+		return f.proveByKeys(ctx, src, func(key string) bool { return !doubted[view.SlotOf([]byte(key))] })
+	}
+	return nil
+}
+
+// proveByKeys fails unless the source has every key that was brought, as it was brought, but for what has run out or is proved already.
+func (f *follower) proveByKeys(ctx context.Context, src *source, isProved func(key string) bool) error {
+	f.board.update(func(s *Status) { s.State, s.Compared, s.Total = Comparing, 0, src.keys })
 	room, fromLedger := newRoom(f.Parallel), pass{id: rand.Uint64(), ledger: f.ledger, row: row(rowRecord, "")}
 	for !fromLedger.isOver() {
 		keys, err := fromLedger.next(ctx, f.Parallel)
 		if err != nil {
 			return err
 		}
+		keys = slices.DeleteFunc(keys, isProved)
 		slices.SortFunc(keys, func(a, b string) int { return strings.Compare(src.shardOf(a).addr, src.shardOf(b).addr) })
 		err = room.each(len(keys), func(start, end int) func(int, *place) error {
 			firsts := src.beginReads(ctx, keys[start:end])

@@ -164,9 +164,6 @@ func (m *mirror) compare(ctx context.Context, c *chore, p *place, inSource, inPi
 	} else if err != nil {
 		return err
 	}
-	if err := m.origin.saveReached(m.source, m.source.shardOf(inSource.key)); err != nil {
-		return err
-	}
 	held, err := m.picket.read(ctx, inPicket, p.mayGrow)
 	if err == errVanished || len(c.name) > command.MaxKey {
 		held = nil
@@ -175,10 +172,14 @@ func (m *mirror) compare(ctx context.Context, c *chore, p *place, inSource, inPi
 	}
 	p.settle(wanted.weight() + held.weight())
 	wanted.alignDeadline(held)
+	differs := held.differsLastingly(wanted)
+	if err := m.origin.saveReached(m.source, m.source.shardOf(inSource.key), differs || held != nil && c.record.claim != brought); err != nil {
+		return err
+	}
 	if c.onlyLook {
 		return m.listIfTouched(ctx, c, held, wanted)
 	}
-	if c.changed && held.differsLastingly(wanted) {
+	if c.changed && differs {
 		m.sawWrite.Store(true)
 		if r := c.record; r.pass == m.pass && r.leftOut == "" || !r.exists && held == nil && m.hasMetAll {
 			m.sawChange.Store(true)

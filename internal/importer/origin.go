@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/redis/rueidis"
 
@@ -41,6 +42,8 @@ type sighting struct {
 	Marks []string `json:"marks,omitempty"`
 	// Holdings are as in source.
 	Holdings map[string]holding `json:"holdings,omitempty"`
+	// At is just before the look, and zero outside a cluster.
+	At time.Time `json:"at,omitzero"`
 	// Replicas are all other servers that have had the data of a master outside a cluster, each with the replication ID that it had.
 	Replicas   map[string]string `json:"replicas,omitempty"`
 	Attendance attendance        `json:"last,omitzero"`
@@ -106,22 +109,37 @@ func (o *origin) accept(ctx context.Context, src *source) error {
 		}
 	} else if err := o.checkClusterReplicas(ctx, src); err != nil {
 		return err
+	} else {
+		now.At = src.at
 	}
 	o.last = now
 	return o.save()
 }
 
+// noteEvictions keeps a master that was seen to evict from passing later for one that cannot.
+func (o *origin) noteEvictions(src *source) error {
+	for i, then := range o.last.Lineage {
+		if slices.ContainsFunc(src.lineage, func(now history) bool { return now.Process == then.Process && !now.noneSince(then.evictions) }) {
+			o.last.Lineage[i].Allowed = true
+			return o.save()
+		}
+	}
+	return nil
+}
+
 // saveReached comes between a read of the source and its use. An heir is measured against what is on disk, so that must
-// cover every write that Picket has.
-func (o *origin) saveReached(src *source, s *shard) error {
+// cover every write that Picket has. It need not cover an expiry, which an heir repeats by itself.
+func (o *origin) saveReached(src *source, s *shard, bringsWrite bool) error {
 	now, i := s.reached.get(), slices.Index(src.shards, s)
 	o.advancing.Lock()
 	defer o.advancing.Unlock()
 	then := o.last.Lineage[i]
-	if now.Evicted = then.Evicted; now.Process == "" || now.Stream == then.Stream && now.Offset <= then.Offset {
+	if now.evictions = then.evictions; now.Process == "" || now.Stream == then.Stream && now.Offset <= then.Offset {
 		return nil
 	} else if !now.continues(then) {
 		return sourceError{errSourceChanged}
+	} else if !bringsWrite && now.Stream == then.Stream {
+		return nil
 	}
 	o.last.Lineage[i] = now
 	err := o.save()

@@ -171,6 +171,7 @@ func askInfo(ctx context.Context, options rueidis.ClientOption, addr string, toD
 }
 
 // openCaughtUp is openSource, after a source that is a replica has caught up. It also counts the writes.
+// A replica takes its master's evictions for deletions, so its lineage ends with that master.
 func openCaughtUp(ctx context.Context, options rueidis.ClientOption) (*source, error) {
 	src, err := openSource(ctx, options)
 	if err != nil {
@@ -178,13 +179,17 @@ func openCaughtUp(ctx context.Context, options rueidis.ClientOption) (*source, e
 	}
 	var atMaster int64
 	if src.master != "" {
-		atMaster, err = src.awaitMaster(ctx, options)
+		var master map[string]string
+		if master, err = src.awaitMaster(ctx, options); err == nil {
+			atMaster, err = src.shards[0].writesIn(ctx, master)
+		}
 		if src.close(); err == nil {
 			src, err = openSource(ctx, options)
 		}
 		if err != nil {
 			return nil, err
 		}
+		src.lineage = append(src.lineage, historyOf(master["run_id"], master))
 	}
 	own, err := src.countWrites(ctx)
 	if err != nil {
@@ -196,25 +201,21 @@ func openCaughtUp(ctx context.Context, options rueidis.ClientOption) (*source, e
 }
 
 // awaitMaster returns once a source that is a replica has all that its master had at the call. Its own word is
-// not enough, since it calls its link up for a minute after that was cut. It returns the master's count of writes.
-func (src *source) awaitMaster(ctx context.Context, options rueidis.ClientOption) (writes int64, err error) {
+// not enough, since it calls its link up for a minute after that was cut. It returns the master's INFO.
+func (src *source) awaitMaster(ctx context.Context, options rueidis.ClientOption) (master map[string]string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
 	defer cancel()
-	var master map[string]string
 	for addr := src.master; master["role"] != "master"; addr = net.JoinHostPort(master["master_host"], master["master_port"]) {
 		if master, err = askInfo(ctx, reaching(options, addr, ""), addr, catchUpPatience, "all"); err != nil {
-			return 0, fmt.Errorf("it is a replica, and its master %s must say how far it has got; give the master as --from: %w", addr, err)
+			return nil, fmt.Errorf("it is a replica, and its master %s must say how far it has got; give the master as --from: %w", addr, err)
 		}
-	}
-	if writes, err = src.shards[0].writesIn(ctx, master); err != nil {
-		return 0, err
 	}
 	for {
 		info, err := src.shards[0].info(context.WithoutCancel(ctx))
 		if err != nil || info["master_replid"] == master["master_replid"] && integer(info["master_repl_offset"]) >= integer(master["master_repl_offset"]) {
-			return writes, err
+			return master, err
 		} else if !wait.Sleep(ctx, roundPause) {
-			return 0, errUnsynced
+			return nil, errUnsynced
 		}
 	}
 }

@@ -18,13 +18,38 @@ type seal struct{ swaps, mark string }
 
 func (s *shard) readSeal(ctx context.Context) (seal, error) {
 	stats, err := parseInfo(s.do(ctx, "INFO", "commandstats"))
+	return sealIn(stats), err
+}
+
+func sealIn(stats map[string]string) seal {
 	_, mark, countsFailures := strings.Cut(stats["cmdstat_scan"], "failed_calls=")
 	if mark, _, _ = strings.Cut(mark, ","); mark == "0" {
 		mark = ""
 	} else if !countsFailures && stats["cmdstat_scan"] != "" {
 		mark = stats["cmdstat_lolwut"]
 	}
-	return seal{stats["cmdstat_swapdb"], mark}, err
+	return seal{stats["cmdstat_swapdb"], mark}
+}
+
+// putSeals marks the statistics of a source that has just been accepted. A cluster has no SWAPDB, so there only the count of evictions needs it.
+func (o *origin) putSeals(ctx context.Context, src *source) error {
+	for i, s := range src.shards {
+		if src.nodes != nil && !src.lineage[i].Allowed {
+			continue
+		}
+		put, err := s.putSeal(ctx)
+		if err != nil {
+			return err
+		} else if src.nodes == nil {
+			src.seal = put
+		}
+		stats, err := parseInfo(s.do(ctx, "INFO", "commandstats"))
+		if err != nil {
+			return err
+		}
+		o.last.Lineage[i].Since = evictionsIn(stats).Since
+	}
+	return o.save()
 }
 
 // putSeal keeps a mark that is there, or two followers would break each other's for ever.
@@ -40,7 +65,7 @@ func (s *shard) putSeal(ctx context.Context) (seal, error) {
 		found, err = s.readSeal(ctx)
 	}
 	if err == nil && found.mark == "" {
-		err = fmt.Errorf("marking the statistics of %s, so that no SWAPDB is missed: %w", s.addr, cmp.Or(reply, errSourceChanged))
+		err = fmt.Errorf("marking the statistics of %s, so that no SWAPDB or eviction is missed: %w", s.addr, cmp.Or(reply, errSourceChanged))
 	}
 	return found, err
 }

@@ -50,6 +50,8 @@ type source struct {
 	nodes  map[string]string
 	// holdings has each of a cluster's masters, by its process.
 	holdings map[string]holding
+	// at is just before it was opened.
+	at time.Time
 	// writesBefore is set by openCaughtUp. The source has all of those writes.
 	writesBefore int64
 	// master is the address of a replica's.
@@ -88,7 +90,7 @@ type shard struct {
 	isPicket          bool
 	isReadOnly        bool
 	// These count from when its statistics were last reset.
-	commands, connections int64
+	commands, connections, evicted int64
 	// reached is no earlier than any key that has been read.
 	reached frontier
 	// headroom is nil unless it may evict.
@@ -111,6 +113,7 @@ func openSource(ctx context.Context, options rueidis.ClientOption) (*source, err
 
 // openSourceAt begins at any of its servers, which may have announced a name.
 func openSourceAt(ctx context.Context, options rueidis.ClientOption, addr, name string) (*source, error) {
+	at := time.Now()
 	seed, err := dialShard(ctx, reaching(options, addr, name), addr)
 	if err != nil {
 		return nil, err
@@ -120,7 +123,7 @@ func openSourceAt(ctx context.Context, options rueidis.ClientOption, addr, name 
 	if err != nil {
 		return nil, err
 	}
-	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes, holdings: map[string]holding{}}
+	src := &source{at: at, layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes, holdings: map[string]holding{}}
 	if seed.isPicket { // A tour of its masters would miss keys if a head moved. Any node can scan and read all.
 		delete(masters, seed.addr)
 		src.keys, masters = countKeys(ctx, options, masters), map[string][]string{seed.addr: nil}
@@ -145,7 +148,7 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		return err
 	}
 	slices.Sort(slots)
-	epoch, held := "", holding{Addr: addr}
+	epoch, held := "", holding{Addr: addr, Slots: slots, startedBy: startedBy(info)}
 	if !s.isPicket && info["role"] == "slave" { // So is a master that has failed over, and it comes back empty.
 		src.master = net.JoinHostPort(info["master_host"], info["master_port"])
 		if info["master_link_status"] != "up" {
@@ -180,6 +183,7 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		if err != nil {
 			return err
 		}
+		maps.Copy(info, stats)
 		epoch, held.Migrations = epoch+movesIn(stats, slots != nil), migrationsIn(stats)
 		totals, err := parseInfo(s.do(ctx, "INFO", "stats")) // These come second, so that they show any reset that has wiped those counts.
 		if err != nil {
@@ -189,6 +193,7 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		s.connections, _ = strconv.ParseInt(totals["total_connections_received"], 10, 64)
 	}
 	s.runID, s.role, s.isReadOnly = info["run_id"], info["role"], info["slave_read_only"] == "1"
+	s.evicted = integer(info["evicted_keys"])
 	if s.cluster, err = s.askCluster(ctx); err != nil {
 		return err
 	}
@@ -215,12 +220,8 @@ func (src *source) assign(s *shard, ranges []string) {
 	if src.bySlot == nil {
 		src.bySlot = make([]*shard, view.SlotCount)
 	}
-	for _, slots := range ranges {
-		var first, last int
-		fmt.Sscanf(slots, "%d-%d", &first, &last)
-		for slot := first; slot <= last; slot++ {
-			src.bySlot[slot] = s
-		}
+	for slot := range slotsIn(ranges) {
+		src.bySlot[slot] = s
 	}
 }
 
@@ -265,7 +266,7 @@ func countKeys(ctx context.Context, options rueidis.ClientOption, masters map[st
 
 // checkUnchanged fails if the masters or their slots are no longer those that were scanned, or if they have evicted keys.
 func (src *source) checkUnchanged(now *source) error {
-	if now.layout != src.layout {
+	if now.layout != src.layout || len(now.lineage) != len(src.lineage) {
 		return errSourceChanged
 	}
 	for i, master := range now.lineage {
@@ -454,19 +455,25 @@ func movesIn(stats map[string]string, inCluster bool) (moves string) {
 }
 
 // scan is pipeline for requests that take or return cursors. A Redis's cursor means nothing to another
-// process, and a connection may be made anew at any time, so each page must show whose it is.
+// process, and a connection may be made anew at any time, so each page must show whose it is. It must also show that no key
+// has been evicted, since any server may be told to evict at any time.
 func (s *shard) scan(ctx context.Context, requests ...[]string) ([]rueidis.RedisResult, error) {
 	if s.anyProcess {
 		return s.pipeline(ctx, requests...), nil
 	}
-	replies := s.pipeline(ctx, append(slices.Clip(requests), []string{"INFO", "server"}, []string{"INFO", "replication"})...)
+	replies := s.pipeline(ctx, append(slices.Clip(requests), []string{"INFO", "server"}, []string{"INFO", "replication"}, []string{"INFO", "stats"})...)
 	server, err := parseInfo(replies[len(requests)])
 	replication, roleErr := parseInfo(replies[len(requests)+1])
-	switch err = cmp.Or(err, roleErr); {
+	stats, statsErr := parseInfo(replies[len(requests)+2])
+	switch err = cmp.Or(err, roleErr, statsErr); {
 	case err != nil:
 	case server["run_id"] != s.runID:
 		err = s.expectCluster(ctx)
 	case !s.isPicket && replication["role"] != s.role: // It may have another master's data by now.
+		err = errSourceChanged
+	case integer(stats["evicted_keys"]) > s.evicted:
+		err = errEvicted
+	case integer(stats["evicted_keys"]) < s.evicted:
 		err = errSourceChanged
 	default:
 		s.reached.advance(historyOf(s.runID, replication))
