@@ -29,6 +29,9 @@ func TestDrillsCatchBrokenLeases(t *testing.T) {
 			if m.rule == "L6 briefing" { // Otherwise a witness that knows the later view refuses without the bar.
 				more = append(more, clustertest.Edit{File: "node/node.go", From: "n.arbiter.Newest = n.newestView", To: ""})
 			}
+			if m.rule == "V3" { // Otherwise the maps that nodes fetch from each other may bring the views in time.
+				more = append(more, clustertest.Edit{File: "node/gossip.go", From: "asksPerMap = 8", To: "asksPerMap = 1 << 30"})
+			}
 			lab := buildMutant(t, m.file, m.from, m.to, more...)
 			args := strings.Fields("drill " + m.drill + " --seed=1 --rate=200 --no-aims")
 			args = append(args, "--dir", t.TempDir(), "--report", filepath.Join(t.TempDir(), "report.html"))
