@@ -217,3 +217,20 @@ func crowdedDoor(t *testing.T, node string) (seed string) {
 	}
 	return doors[0].Addr().String()
 }
+
+//ci:long
+func TestExamplesRepeatAnOrderThatBeganWithACondition(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 1, Settings: view.Settings{Replicas: 1, Chains: 1}})
+	conn, tag := plain(t, c), player(42)
+	host, port, _ := net.SplitHostPort(c.NodeAddrs()[0])
+	for language, command := range buildExamples(t) {
+		awaitAnswer(t, conn, "OK", "SET "+tag+":wallet 500")
+		answerOf(t, conn, wordsOf(fmt.Sprintf("TXN %s order:%s 5 REQUIRE GE 300 GET %[1]s:wallet 3 DECRBY %[1]s:wallet 300 "+
+			"4 HINCRBY %[1]s:inventory sword 1 5 XADD %[1]s:ledger * item sword", tag, language)))
+		argv := slices.Concat(command, []string{host, port, "42", language, "sword", "100"})
+		if said := run(t, argv[0], argv[1:]...); !strings.Contains(said, "200 coins left") {
+			t.Errorf("%s said %q", language, said)
+		}
+	}
+}

@@ -85,7 +85,7 @@ def buy(store, player, order, item, price):
         ("HINCRBY", f"{tag}:inventory", item, 1),
         ("XADD", f"{tag}:ledger", "*", "order", order, "item", item, "coins", -price),
     ])
-    return replies[0]
+    return replies[-3]  # The order's first attempt may have had conditions before these steps.
 
 
 if __name__ == "__main__":

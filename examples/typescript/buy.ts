@@ -65,7 +65,7 @@ async function buy(store: Cluster, player: string, order: string, item: string, 
     ["HINCRBY", `${tag}:inventory`, item, 1],
     ["XADD", `${tag}:ledger`, "*", "order", order, "item", item, "coins", `-${price}`],
   ], patienceMs);
-  return replies[0] as string;
+  return replies[replies.length - 3] as string; // The order's first attempt may have had conditions before these steps.
 }
 
 const [host, port, player, order, item, price, patience = "30"] = process.argv.slice(2);
