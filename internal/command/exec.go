@@ -220,7 +220,8 @@ func (x *execution) readAmongWrites(c call, p Protocol, out []byte) []byte {
 
 func isLimit(err error) bool {
 	switch err {
-	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed, errNeedsNine, script.ErrTooManySteps:
+	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed, errNeedsNine,
+		errTooManySources, script.ErrTooManySteps, script.ErrTooMuchMemory:
 		return true
 	}
 	return false

@@ -35,3 +35,18 @@ func TestAnOversizedExecIsSentOnOnlyIfItCanChangeNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExecWhoseScriptsPassALimitAppliesNothing(t *testing.T) {
+	var large [][]string
+	for i := range 3 {
+		large = append(large, []string{"EVAL", fmt.Sprint("return ", i, " --", strings.Repeat("x", 220<<10)), "1", "{t}n"})
+	}
+	greedy := [][]string{{"EVAL", "return string.rep('x', 64 * 2^20)", "1", "{t}n"}}
+	for limit, scripts := range map[string][][]string{"640 KiB": large, "32 MiB": greedy} {
+		d := newDB(t)
+		got := d.do(execOf(nil, append([][]string{{"INCR", "{t}n"}}, scripts...)...)...)
+		if !strings.HasPrefix(got.text, "EXECABORT") || !strings.Contains(got.text, limit) || d.effects != nil {
+			t.Errorf("over %s: got %v and %d bytes of effects", limit, got, len(d.effects))
+		}
+	}
+}
