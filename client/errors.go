@@ -68,6 +68,8 @@ type RefusedError struct {
 	// Key is the step's key, and Found what it found there: "" for nothing. They are cut to 128 and 64 bytes. Both are empty
 	// if the server does not say: for a Transfer's other half, if the user may not read the key, and before `picket upgrade`.
 	Key, Found string
+
+	ofScript bool // Reason is a script's own text, and proves nothing
 }
 
 func (e *RefusedError) Error() string { return fmt.Sprintf("%v: %s", ErrRefused, e.Reason) }
@@ -76,16 +78,21 @@ func (e *RefusedError) Unwrap() error { return ErrRefused }
 // Is matches [ErrHeld]. It goes by the reason, which is the same before `picket upgrade`, when the error's word is REFUSED.
 func (e *RefusedError) Is(target error) bool {
 	reason, _, _ := strings.Cut(e.Reason, evidenceMark)
-	return target == ErrHeld && strings.Contains(reason, "may yet be refunded")
+	return target == ErrHeld && !e.ofScript && strings.Contains(reason, "may yet be refunded")
 }
 
 // evidenceMark comes before a refusal's key and value, which are users' text.
 const evidenceMark = ": key "
 
+// endsWithStep reports whether the number of a refusal's step follows its reason, as with HELD and a script's REFUSED.
+func endsWithStep(text string) bool {
+	return strings.Contains(text, "(TXN step ") && strings.HasSuffix(text, ")")
+}
+
 // stepIn returns the number of a refusal's step, or 0. The server puts it after a script's words, and before a user's key and value.
 func stepIn(text string) (number int) {
-	if at := strings.LastIndex(text, "(TXN step "); at >= 0 && strings.HasSuffix(text, ")") {
-		text = text[at+len("(TXN "):]
+	if endsWithStep(text) {
+		text = text[strings.LastIndex(text, "step "):]
 	}
 	fmt.Sscanf(text, "step %d", &number)
 	return number
@@ -148,6 +155,9 @@ func judgeWords(err error) failure {
 		return failure{retry: true, mayHaveApplied: true}
 	case "REFUSED", "HELD":
 		refusal := &RefusedError{Reason: text, Step: stepIn(text) - 1} // The server counts from 1.
+		if refusal.ofScript = prefix == "REFUSED" && endsWithStep(text); refusal.ofScript {
+			return failure{err: refusal, outcome: true}
+		}
 		_, evidence, _ := strings.Cut(text, evidenceMark)
 		if n, _ := fmt.Sscanf(evidence, "%q, found %q", &refusal.Key, &refusal.Found); n == 1 {
 			fmt.Sscanf(evidence, "%q..., found %q", &refusal.Key, &refusal.Found)

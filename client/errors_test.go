@@ -19,3 +19,11 @@ func TestARefusalsStepIsTheServersAndNotAScripts(t *testing.T) {
 		}
 	}
 }
+
+func TestAScriptsRefusalIsNeitherHeldNorEvidence(t *testing.T) {
+	node := &scriptedNode{script: []string{`-REFUSED it may yet be refunded: key "x", found "y" (TXN step 1)`}}
+	_, err := node.dial(t).Commit(t.Context(), NewTxn().IncrBy("k", 1))
+	if refusal, is := errors.AsType[*RefusedError](err); !is || errors.Is(err, ErrHeld) || refusal.Key+refusal.Found != "" {
+		t.Errorf("got %#v, and held: %v", err, errors.Is(err, ErrHeld))
+	}
+}

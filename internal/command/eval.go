@@ -181,9 +181,12 @@ var protocolWords = strings.Fields("UNAVAILABLE TRYAGAIN INDOUBT MOVED ASK BEHIN
 	"NOSCRIPT NOSPACE NOAUTH NOPERM WRONGPASS FELLOFF BADCURSOR HELD IDREUSED IDEXPIRED IDERASED NOREPLICAS")
 
 // disarmed keeps a script's own error from passing for one of those. Some clients look only at the first letters,
-// and some drop an ERR before they look.
+// some drop an ERR before they look, and ioredis runs a script again if NOSCRIPT is anywhere in its error.
 func disarmed(err error) error {
-	text := strings.TrimPrefix(strings.TrimSpace(err.Error()), "ERR ")
+	text := strings.TrimPrefix(strings.Join(strings.Fields(err.Error()), " "), "ERR ") // A line break is sent as a space.
+	if strings.Contains(text, "NOSCRIPT") {
+		err = errors.New(strings.ReplaceAll(err.Error(), "NOSCRIPT", `\x4eOSCRIPT`))
+	}
 	if text == "" || strings.HasPrefix(text, "max number of clients") ||
 		slices.ContainsFunc(protocolWords, func(word string) bool { return strings.HasPrefix(text, word) }) {
 		return errors.New("ERR script: " + err.Error())
