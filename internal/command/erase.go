@@ -202,18 +202,25 @@ type Redactor struct{ tombstones map[string]uint64 }
 
 // Redact takes the state's next rows. They must come in order, which puts the tombstones before the receipts.
 func (r *Redactor) Redact(rows kv.Batch) kv.Batch {
-	redacted := make(kv.Batch, 0, len(rows))
 	for op := range rows.Ops() {
-		switch op.Key[0] {
-		case kv.SpaceTombstone:
+		if op.Key[0] == kv.SpaceTombstone {
 			if r.tombstones == nil {
 				r.tombstones = map[string]uint64{}
 			}
 			r.tombstones[string(op.Key)] = storedNumber(op.Value, true)
-		case kv.SpaceTimed:
-			if stored := receipt(op.Value); stored.struckOut(func(key []byte) uint64 { return r.tombstones[string(key)] }) {
-				op.Value = stored.emptied()
-			}
+		}
+	}
+	return withoutErased(rows, func(stored receipt) bool {
+		return stored.struckOut(func(key []byte) uint64 { return r.tombstones[string(key)] })
+	})
+}
+
+// withoutErased empties the struck-out receipts among rows that leave their chain, for a backup or for another chain (X3).
+func withoutErased(rows kv.Batch, isStruckOut func(receipt) bool) (redacted kv.Batch) {
+	redacted = slices.Grow(redacted, len(rows))
+	for op := range rows.Ops() {
+		if stored := receipt(op.Value); op.Key[0] == kv.SpaceTimed && isStruckOut(stored) {
+			op.Value = stored.emptied()
 		}
 		redacted.Add(op)
 	}

@@ -122,3 +122,20 @@ func TestErasureOutlivesAReceiptThatIsMissing(t *testing.T) {
 	d.state.Apply(hole)
 	d.want("TAGERASE {t}", "*[:1 :0]")
 }
+
+func TestAMoveCopiesNoErasedReplyAndKeepsItsID(t *testing.T) {
+	swap := txnOf("00000000-03e8-7000-8000-000000000001", []string{"GETSET", "{t}name", "x"})
+	d := newDB(t)
+	d.do("SET", "{t}name", "secret")
+	d.do(swap...)
+	d.do("TAGERASE", "{t}")
+	rows, _ := Portion{Slots: view.Range{Last: view.SlotCount - 1}}.Rows(d.state, nil, 1<<20)
+	if bytes.Contains(rows, []byte("secret")) {
+		t.Error("the copy has an erased reply")
+	}
+	d.state = kv.NewMemory()
+	d.state.Apply(rows)
+	if got := d.do(swap...); got.text != errErasedApplied.Error() || d.effects != nil {
+		t.Errorf("an erased ID got %v", got)
+	}
+}

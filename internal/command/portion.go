@@ -101,6 +101,7 @@ func (p Portion) Rows(state kv.Reader, from Bookmark, maxBytes int) (rows kv.Bat
 		})
 		return rest, stop
 	})
+	rows = withoutErased(rows, func(stored receipt) bool { return stored.isStruckOutIn(state) })
 	if next == nil || bytes.Compare(unpackWords(next)[0], end) >= 0 {
 		return rows, nil
 	}
