@@ -180,3 +180,26 @@ func TestANewReplicaIsNotSentAnErasedPlayer(t *testing.T) {
 		t.Errorf("the erased data is in %v", paths)
 	}
 }
+
+//ci:long
+func TestAReplicaThatMissedAPurgeIsNotSentAnErasedPlayer(t *testing.T) {
+	t.Parallel()
+	const secret = "Ada Lovelace of Ockham"
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 3, Settings: view.Settings{Chains: 1, Replicas: 3}})
+	ctx, store, away := clustertest.Context(t), dial(t, c), c.Nodes()[2]
+	_, err := store.Commit(ctx, client.NewTxn().Set("other", "1"))
+	must(t, err)
+	must(t, away.Stop())
+	awaitRemoval(t, c, away)
+	_, err = store.Commit(ctx, client.NewTxnWithID("name").Set("{p:1}:name", secret))
+	must(t, err)
+	_, err = store.EraseTag(ctx, "{p:1}")
+	must(t, err)
+	expectRefusal(t, "purged 2 nodes", "purge", "--managers", managers(c))
+
+	must(t, away.Start())
+	await(t, c, "the node is a member again", func(s *control.Status) bool { return slices.Contains(s.Chains[0].Members, away.Name) })
+	if paths := filesWith(filepath.Join(away.Dir, "data", "log"), secret); len(paths) > 0 {
+		t.Errorf("the erased data is in %v", paths)
+	}
+}

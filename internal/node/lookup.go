@@ -61,10 +61,10 @@ func (r *replica) readFor(m *chain.Message) []kv.Entry {
 	return r.disk.EntriesAfter(m.Matched, m.Room())
 }
 
-// wouldReplayErased reports whether an empty replica asks for a log with an erasure in it. It must take
-// a snapshot instead: a purge that is under way may have dealt with its node already, and not yet with this one.
+// wouldReplayErased reports whether a replica asks for entries that may hold what a purge has removed. It must take a snapshot
+// instead. So must an empty one: a purge that is under way may have dealt with its node already, and not yet with this one.
 func (r *replica) wouldReplayErased(m *chain.Message) bool {
-	if m.Kind != chain.Fetch || m.Last.Seq > 0 {
+	if m.Kind != chain.Fetch || m.Last.Seq > 0 && !r.disk.MissedPurge(m.Last.Seq) {
 		return false
 	}
 	state := r.disk.Read()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/store/blob"
+	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
@@ -32,6 +33,7 @@ func (s *Store) Purge(ctx context.Context) error {
 	if len(damage.Chains) > 0 {
 		return errDamagedInPurge
 	}
+	covered := s.appliedNow()
 	oldLog := s.log.Cut()
 	s.writeBackAll()
 	s.blobs.Finish()
@@ -43,6 +45,9 @@ func (s *Store) Purge(ctx context.Context) error {
 		return err
 	}
 	s.engine.Purge(ctx)
+	if err := disk.WriteTwice(s.opts.FS, s.opts.path(purgedFile), covered); err != nil {
+		return err
+	}
 	// The log comes last, so that a replica which is only just behind still finds what it lacks.
 	for !s.log.Purge(oldLog) && wait.Sleep(ctx, purgePoll) {
 	}

@@ -172,6 +172,7 @@ func Open(opts Options) (*Store, error) {
 	upkeep.Go(func() { s.scrubWhenDue(ctx) })
 	upkeep.Go(func() { s.saveInUseWhenDue(ctx) })
 	s.stopUpkeep = func() { cancel(); upkeep.Wait() }
+	s.finishPurge()
 	return s, nil
 }
 

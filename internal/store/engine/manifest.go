@@ -124,7 +124,7 @@ func (e *Engine) restoreMarkers(names []string) error {
 	}
 	// A manifest starts with a record of all tables. One without that was being started at a crash.
 	newestManifest := func() (string, error) {
-		slices.SortFunc(names, func(a, b string) int { return cmp.Or(len(b)-len(a), strings.Compare(b, a)) })
+		slices.SortFunc(names, newestFirst)
 		for _, name := range names {
 			if !isManifest(files, name) {
 				continue
@@ -137,6 +137,31 @@ func (e *Engine) restoreMarkers(names []string) error {
 		return "", nil
 	}
 	return errors.Join(restore("manifest", newestManifest), restore("format-version", func() (string, error) { return pebbleFormat.String(), nil }))
+}
+
+func newestFirst(a, b string) int { return cmp.Or(len(b)-len(a), strings.Compare(b, a)) }
+
+// RenewManifest follows Open, and leaves no manifest that names the keys of tables which have gone.
+// Pebble begins a new one only at its first flush, and then keeps the one before, which it never reads.
+func (e *Engine) RenewManifest() error {
+	if err := e.db.Flush(); err != nil {
+		return err
+	}
+	files, dir := mirroringFS{e.opts.FS}, e.opts.Dir
+	present, err := atomicfs.ReadMarker(files, dir, "manifest")
+	if err != nil {
+		return err
+	}
+	names, err := files.List(dir)
+	for _, name := range names {
+		if !isManifest(files, name) || newestFirst(present, name) >= 0 {
+			continue
+		}
+		if failure := files.Remove(files.PathJoin(dir, name)); !errors.Is(failure, fs.ErrNotExist) { // Pebble removes the older ones meanwhile.
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
 }
 
 // restoreManifest puts a manifest's mirror in its place, if that has more good records.
