@@ -110,3 +110,14 @@ func InCategory(category string) (commands []string, exists bool) {
 func commandsThat(are func(name string) bool) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(catalog)), func(name string) bool { return !are(name) })
 }
+
+// typedReads are the commands that read a value of some type.
+var typedReads = commandsThat(func(name string) bool {
+	return slices.Contains(catalog[name], "read") &&
+		slices.ContainsFunc([]string{"string", "hash", "set", "sortedset", "stream"}, func(kind string) bool { return slices.Contains(catalog[name], kind) })
+})
+
+// MayReadEveryType reports whether the user may send each command that reads a string, hash, set, sorted set or stream.
+func (u *User) MayReadEveryType() bool {
+	return !slices.ContainsFunc(typedReads, func(name string) bool { return u.Permit("", name) != nil && u.Permit("txn", name) != nil })
+}

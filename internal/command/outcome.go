@@ -32,5 +32,5 @@ func outcomeOf(x *execution, c call) result {
 	if err := stored.erased(x.state); err != nil {
 		return failure(err)
 	}
-	return stored.sinceErasures(x.state).reply()
+	return x.shown(unknownSteps{}, stored.sinceErasures(x.state).reply())
 }

@@ -50,6 +50,9 @@ func (s *Session) picketFeed(args [][]byte) (any, error) {
 	args = command.FeedOf(s.rules.Keys(), args)
 	for managed := false; ; managed = true {
 		page, err := s.feedPage(args)
+		if whole, is := page.(encoded); is && err == nil {
+			page = encoded(command.PageFor(s.rules, whole))
+		}
 		// Readers hear of a split's new chain before its members do. Without the managers they would wait in vain.
 		unplaced := err == backend.ErrNoView || err == backend.ErrNotPlaced || err == chain.ErrChanging
 		if !unplaced || s.fromNode() || !s.awaitsItsSlots(args) || !managed && !s.confirmMap() || !s.pauseForMove() {

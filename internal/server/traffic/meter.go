@@ -130,7 +130,7 @@ func (m *Meter) count(command string, reply *Reply) time.Duration {
 // CountOwn counts one of the server's own commands. With no words, it stays out of the slow log.
 func (m *Meter) CountOwn(command string, words [][]byte, reply *Reply) {
 	if took := m.count(command, reply); took >= slowRead && words != nil {
-		m.logIfSlow(words, took, slowRead)
+		m.logIfSlow(words, nil, took, slowRead)
 	}
 }
 
@@ -142,7 +142,7 @@ func (m *Meter) CountData(request *command.Request, words [][]byte, size int, re
 		if request.IsWrite() {
 			limit = slowWrite
 		}
-		m.logIfSlow(words, took, limit)
+		m.logIfSlow(words, request.FirstKey(), took, limit)
 	}
 	// A fixed stride would lock on to a client's pattern.
 	o, draw := m.Observers, rand.Uint64()
@@ -154,8 +154,8 @@ func (m *Meter) CountData(request *command.Request, words [][]byte, size int, re
 	}
 }
 
-func (m *Meter) logIfSlow(words [][]byte, took, limit time.Duration) {
+func (m *Meter) logIfSlow(words [][]byte, key []byte, took, limit time.Duration) {
 	if !m.IsNode && took >= limit+m.Observers.Clock.Timing().Write() {
-		m.Observers.SlowLog.add(m.Client, words, took)
+		m.Observers.SlowLog.add(m.Client, words, key, took)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 const (
@@ -32,13 +34,30 @@ type SlowLog struct {
 	nextID  int64
 }
 
-func (l *SlowLog) add(client *Client, words [][]byte, took time.Duration) {
-	entry := SlowEntry{At: time.Now(), Took: took, Words: shorten(words), Client: client}
+func (l *SlowLog) add(client *Client, words [][]byte, key []byte, took time.Duration) {
+	entry := SlowEntry{At: time.Now(), Took: took, Words: wordsToKeep(words, key), Client: client}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	entry.ID = l.nextID
 	l.nextID++
 	l.entries = append(l.entries[max(0, len(l.entries)+1-slowEntriesKept):], entry)
+}
+
+// wordsToKeep gives a request that names a hash tag only its command, its arguments' sizes and its first key's slot.
+// The tag may be erased, and a node that merely forwarded the request would never hear of that.
+func wordsToKeep(words [][]byte, key []byte) []string {
+	if !slices.ContainsFunc(words, func(word []byte) bool { return view.TagOf(word) != nil }) {
+		return shorten(words)
+	}
+	sizes := slices.Clone(words)
+	for i := 1; i < min(len(words), slowWordsKept); i++ {
+		if key != nil && bytes.Equal(words[i], key) {
+			sizes[i] = fmt.Appendf(nil, "(key in slot %d)", view.SlotOf(key))
+		} else {
+			sizes[i] = fmt.Appendf(nil, "(%d bytes)", len(words[i]))
+		}
+	}
+	return shorten(sizes)
 }
 
 func shorten(words [][]byte) (kept []string) {
