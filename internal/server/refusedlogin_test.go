@@ -1,6 +1,9 @@
 package server
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestARefusedLoginLeavesNoUser(t *testing.T) {
 	asTenants(t, func(t *testing.T, _ *cluster, as func(string) *client) {
@@ -14,5 +17,14 @@ func TestARefusedLoginLeavesNoUser(t *testing.T) {
 		as("t1").send("HELLO 4", "ACL WHOAMI").want("-NOPROTO...", "$2 t1") // That is no login.
 		as("t1").send("MULTI", "SET t1:{b} 0", "AUTH t2 p", "EXEC", "GET t1:{b}", "AUTH t1 p", "EXISTS t1:{b}").
 			want("+OK", "+QUEUED", "-ERR...", "-EXECABORT...", "-NOAUTH...", "+OK", ":0")
+	})
+}
+
+func TestALoginThatIsTooLargeLeavesNoUser(t *testing.T) {
+	asTenants(t, func(t *testing.T, _ *cluster, as func(string) *client) {
+		password := strings.Repeat("p", 6<<20)
+		for _, login := range []string{wire("AUTH", "t2", password), wire("HELLO", "2", "AUTH", "t2", password)} {
+			as("t1").send(login, "SET t1:{b} 0").want("-ERR request exceeds...", "-NOAUTH...")
+		}
 	})
 }

@@ -9,5 +9,6 @@ Scripts: `apps_tenant_feed_lacks_erasure`. **Open.**
 - **Cause.** By reading: `erase` (command/erase.go) takes keys first, and writes the Op that shows as TAGERASE only in the last
   call. `readableChanges` (command/feed.go) shows that Op only if the same entry has a readable change, or the pattern covers
   `{tag}*`. So any `t1:{p}` or `{p}:wallet`-only reader is hit.
-- **Fix.** None has been tried yet.
+- **Fix.** None has been built. To show an erasure to each reader whose patterns could match the tag would give a `t1:*` reader every
+  other tenant's erased tags. Once a tag's keys have expired, nothing says whose they were, so a fix has to record that.
 - **Test.** `test/known/apps_tenant_feed_lacks_erasure.py`, which is expected to fail.
