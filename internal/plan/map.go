@@ -31,8 +31,12 @@ func (p *Mapper) Map(s *State) *view.Map {
 		if n.Lost {
 			m.Lost = append(m.Lost, name)
 		}
+		if n.Drained {
+			m.Drained = append(m.Drained, name)
+		}
 	}
 	slices.Sort(m.Lost)
+	slices.Sort(m.Drained)
 	var before []*Chain
 	if p.state != nil && p.state.Settings == s.Settings {
 		before = p.state.Chains

@@ -15,7 +15,7 @@ type voters struct {
 	counted  *view.Map                 // what the rest was worked out from
 	mates    map[view.ChainID][]string // the nodes of each view that names this one
 	expected map[string]struct{}       // their machines
-	machines int                       // in the whole cluster, or 0 if that is not known
+	machines int                       // in the whole cluster that may hold replicas, or 0 if that is not known
 }
 
 func (v *voters) update() {
@@ -39,7 +39,9 @@ func (v *voters) update() {
 
 	clear(v.expected)
 	for node := range m.Nodes {
-		if _, lost := slices.BinarySearch(m.Lost, node); !lost {
+		_, lost := slices.BinarySearch(m.Lost, node)
+		_, drained := slices.BinarySearch(m.Drained, node)
+		if !lost && !drained || node == v.self {
 			v.expected[v.machineOf(node)] = struct{}{}
 		}
 	}

@@ -16,6 +16,8 @@ type Map struct {
 	Chains   []*Entry            `json:"-"` // indexed by ChainID, so it has the retired ones too
 	// Lost names, in order, the Nodes that the operator has declared lost. They have no clock to wait for (E1).
 	Lost []string `json:"lost,omitempty"`
+	// Drained names, in order, the Nodes that take no replicas. Nobody asks for their clocks once no view names them (E1).
+	Drained []string `json:"drained,omitempty"`
 	// Cells is empty while the cluster is one cell, and below format 9.
 	Cells Cells `json:"cells,omitempty"`
 	// RoundTrips are those between the regions (M9).
