@@ -30,8 +30,6 @@ type Diagnosis struct {
 	// Writable says that the head has just reported that it takes writes in the newest view, and that no member's disk hangs in writes.
 	// If only the managers cannot reach the head of a whole chain, the other members' word will do. No slot may be closed.
 	Writable bool
-	// headCutOff says that only the managers miss the head. They need its own word for a move or a drain.
-	headCutOff bool
 	// Tidying says that its last move has ended, and that it has yet to log that, or to drop the rows that are not its own (S8).
 	Tidying bool
 	// Problem says in a few words what is wrong, the same words for every chain with that problem.
@@ -74,7 +72,6 @@ func Diagnose(s *State, seen *Observations, now time.Time) []Diagnosis {
 			if headIsReady = !slices.ContainsFunc(c.members[1:], func(m member) bool { return c.lacksRowsBy(m.says.Tenure) }); !headIsReady {
 				d = lackingRows
 			}
-			d.headCutOff = true
 		}
 		d.Weight = c.weight.Weight
 		d.Writable = headIsReady && c.hungInWrites() == 0 && !c.lacksRows() && !c.closesMovingSlots()

@@ -23,9 +23,9 @@ func (h *Handover) To(s *State, seen *Observations, ours int, theirs map[string]
 			best = name
 		}
 	}
-	troubled := func(d Diagnosis) bool { return d.Health != Whole || !d.Writable || d.headCutOff }
+	troubled := func(d Diagnosis) bool { return d.Health != Whole || !d.Writable }
 	switch {
-	case best == "" || s.Initialized() && !slices.ContainsFunc(Diagnose(s, seen, now), troubled):
+	case best == "" || s.Initialized() && !missesAMember(s, seen, now) && !slices.ContainsFunc(Diagnose(s, seen, now), troubled):
 		h.since = time.Time{}
 	case h.since.IsZero():
 		h.since = now
@@ -33,4 +33,16 @@ func (h *Handover) To(s *State, seen *Observations, ours int, theirs map[string]
 		return best
 	}
 	return ""
+}
+
+// missesAMember is true even of a member that serves its chain well, since a move or a drain needs each one's own word.
+func missesAMember(s *State, seen *Observations, now time.Time) bool {
+	for _, c := range s.Chains {
+		for _, m := range c.View.Members {
+			if !c.Gone && seen.quietFor(m.Node, now) > awayAfter.of(s.Settings.Lease) {
+				return true
+			}
+		}
+	}
+	return false
 }
