@@ -75,6 +75,7 @@ func (r *Replica) clientsTurn() kv.Turn {
 	turn := r.turn()
 	turn.Overdue, turn.Watches = r.isBehind(turn), r.watches
 	turn.Restoring = r.sealed
+	turn.Micros = r.micros.next(turn.Time)
 	turn.FullMember, turn.Exhausted = r.fullMember()
 	return turn
 }

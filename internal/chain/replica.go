@@ -150,6 +150,7 @@ type Replica struct {
 
 	// dutiesDue is set by a tick and by an applied entry. Other events are many, and would find no more work.
 	dutiesDue bool
+	micros    micros
 
 	log  log
 	gate *Gate

@@ -68,6 +68,8 @@ func (x *execution) runAfterExpiry(r *Request, p Protocol, out []byte) []byte {
 		case x.metDue && x.mayStartOver():
 			x.startOver()
 			return x.runAfterExpiry(r, p, out[:start])
+		case x.metUndecided:
+			why = ErrMayBeDue
 		case x.metDue:
 		case x.needsClock && !judgesItself:
 			why = ErrMayBeDue

@@ -94,9 +94,10 @@ var scriptOnlySpecs = []spec{
 // timeOfDay waits out a doubt of the time. Scripts refill energy and end rentals by it, so neither end of the interval is safe (E3).
 func timeOfDay(x *execution, _ call, _ Protocol, out []byte) []byte {
 	now := int64(x.now())
-	jumped := x.turn.Doubt.Span > 0 && x.turn.Earliest() > 0 // An interval with no start is a short chain's, whose clocks agree.
+	// A narrower interval is that of clocks a few seconds apart. One with no start is a short chain's, whose clocks agree.
+	jumped := int64(x.turn.Doubt.Span) >= kv.SmallestJump.Milliseconds() && x.turn.Earliest() > 0
 	x.needsClock = x.needsClock || jumped || x.turn.Doubt.Bound != kv.Firm
-	return AppendBulk(AppendBulk(AppendArray(out, 2), strconv.FormatInt(now/1000, 10)), strconv.FormatInt(now%1000*1000, 10))
+	return AppendBulk(AppendBulk(AppendArray(out, 2), strconv.FormatInt(now/1000, 10)), strconv.FormatInt(now%1000*1000+x.turn.Micros, 10))
 }
 
 func (h *scriptHost) parse(words [][]byte) (c call, err error) {
@@ -163,6 +164,7 @@ func (x *execution) checkUndeclared(key []byte) {
 	}
 	if alarm := x.getTime(key, alarmField); alarm != noDeadline && alarm <= x.turn.Latest() {
 		x.undeclared, x.metDue = append(x.undeclared, bytes.Clone(key)), true
+		x.metUndecided = alarm > x.turn.Earliest()
 		x.fail(ErrStillExpiring)
 	}
 }
@@ -193,4 +195,6 @@ type scripting struct {
 	// undeclared has the keys that checkUndeclared has stopped at, and metDue says that it has stopped this try.
 	undeclared [][]byte
 	metDue     bool
+	// metUndecided says that the last of those keys only may be due, so the head is not about to delete it.
+	metUndecided bool
 }

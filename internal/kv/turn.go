@@ -14,6 +14,9 @@ type Timestamp int64
 // Time returns the same instant.
 func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t)) }
 
+// SmallestJump is more than clocks that work are ever set by, or apart.
+const SmallestJump = 10 * time.Second
+
 // Doubt says how far a time of day can be relied on (E1). The zero Doubt is none.
 type Doubt struct {
 	// Span is how much earlier it may be. A deadline within the span is neither deleted nor relied on.
@@ -46,6 +49,8 @@ type Turn struct {
 	// Time is the head's time of day (E1), and becomes that of the write's entry. In Doubt it is the latest that it can be.
 	Time  Timestamp
 	Doubt Doubt
+	// Micros, below 1,000, sets the write apart from the others of its millisecond. Scripts name things by their TIME.
+	Micros int64
 	// Steady is the head's clock that never jumps (L2).
 	Steady time.Duration
 	// Overdue says that the head is behind with its own duties, so the state may hold things whose time is up.

@@ -1,6 +1,6 @@
 # While the time is in doubt, a longer script that uses an undeclared key with a deadline is run again for ever, and never answered
 
-Scripts: `scripts_long_script_spins_in_doubt`. **Open.**
+Scripts: `scripts_long_script_spins_in_doubt`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `scripts`.
 - **How it showed.** Promise (docs/scripts.md): while the time is in doubt, a script that needs a deadline gets UNAVAILABLE. A
@@ -12,5 +12,6 @@ Scripts: `scripts_long_script_spins_in_doubt`. **Open.**
 - **Cause.** By reading: in `runAfterExpiry` (command/overdue.go), `metDue` without `mayStartOver` gives `ErrStillExpiring`, which
   `call.execute` (server/pipeline/call.go) retries with no deadline. That counts on the key being deleted meanwhile, and in doubt
   it never is.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/scripts_long_script_spins_in_doubt.py`, which is expected to fail.
+- **Fix.** The execution records whether the key that stopped it is surely due, or only may be. In the second case a script that is too long to start over gets `ErrMayBeDue`.
+- **Test.** `TestALongScriptDoesNotWaitForAKeyThatOnlyMayBeDue` in `internal/command`.
+- **Cost.** It goes by the key's alarm, so in doubt a long script is also refused for a deadline that has since been put off.

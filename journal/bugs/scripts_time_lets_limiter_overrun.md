@@ -1,6 +1,6 @@
 # TIME in a script has only whole milliseconds, so the usual sliding-window rate limiter lets many times its limit through
 
-Scripts: `scripts_time_lets_limiter_overrun`. **Open.**
+Scripts: `scripts_time_lets_limiter_overrun`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `scripts`.
 - **How it showed.** Promise (docs/scripts.md): Redis's scripts run unchanged, but for the listed differences. TIME is said to
@@ -10,5 +10,7 @@ Scripts: `scripts_time_lets_limiter_overrun`. **Open.**
   member. --control names each request by an argument.
 - **Cause.** By reading: `timeOfDay` (command/scripthost.go) gives milliseconds times 1,000, so scripts that follow each other add
   the same member.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/scripts_time_lets_limiter_overrun.py`, which is expected to fail.
+- **Fix.** The head numbers the writes of each millisecond, and `TIME` adds that number as microseconds. A finer clock was rejected, since the writes of one event
+  share one reading. So was the log position modulo 1,000, which lets the time run back within a millisecond.
+- **Test.** `TestAScriptsMicrosecondsCountTheWritesOfItsMillisecond` in `internal/command`, and `TestMicrosecondsRiseWithinAMillisecondAndNeverLeaveIt` in `internal/chain`.
+- **Cost.** A comparison and an addition for each write. Past 1,000 writes of one chain at one reading, the rest share a microsecond. Read-only scripts still get whole milliseconds.
