@@ -20,7 +20,7 @@ The map also names the nodes that are declared lost, in a field that older nodes
 | Who ought to answer | The machines of each view that names the node in the map, and at least `replicas` | *The views that it is a member of* miss the chains that have not opened, which was the bug. *Every machine of the cluster* are never asked, so a large cluster would have no majority. *Every former peer* likewise, after a rebalance. *The views alone* shrink as right machines die |
 | What a machine is | `--machine`, or else the node, as for placement | *The advertised host* needs no flag. But placement ignores it, so a node's chains may all lie on its own host, and it would never hear a majority |
 | Clocks that jump, but are no majority | They raise a doubt, and are never believed | *Ignoring them* sells rentals by a time that every running clock denies |
-| A start with two clocks 9 s apart, and the third silent | No trusted time, but the interval between them | *No time at all*, the first choice, stopped expiry for good. *The own clock* deletes 9 s early. *The earlier one* sets deadlines 9 s early |
+| A start with two clocks 9 s apart, and the third silent | The interval between them, as [a belief with a spread](clock-spread.md) | *No time at all*, the first choice, stopped expiry for good. *The own clock* deletes 9 s early. *The earlier one* sets deadlines 9 s early |
 | One peer's trusted time | Taken if a majority shows or trusts it, or with a doubt | *Only with a majority* lets rebooted nodes overrule the one that saw the clocks jump |
 | A node that has joined one chain so far, where wrong clocks are the most | Mates that are sure of another time do not carry their own clocks | *Counting the chains that it learns* makes expiry wait for copies |
 

@@ -37,7 +37,7 @@ func (n *node) recallJump() (memo timeofday.Memo) {
 func (n *node) keepJump(stored timeofday.Memo) {
 	for wait.Sleep(n.ctx, wait.Round(time.Second)) {
 		memo := n.clock.Read().Memo
-		if (memo.Shown-stored.Shown).Abs() < time.Minute && (memo.Jump-stored.Jump).Abs() < time.Minute {
+		if (memo.Shown-stored.Shown).Abs() < time.Minute && (memo.Jump-stored.Jump).Abs() < time.Minute && memo.ByMinority == stored.ByMinority {
 			continue
 		}
 		if err := storeJump(filepath.Join(n.Dir, jumpFile), memo); err != nil {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -23,7 +24,7 @@ const ClocksNeeded = 3
 
 const (
 	// SmallestJump is more than clocks that work are ever set by.
-	SmallestJump = 10 * time.Second
+	SmallestJump = kv.SmallestJump
 	// LongestDoubt gives people time to mend a time server. A longer jump ahead is never believed by waiting.
 	LongestDoubt = time.Hour
 	// mostCreep is how far ahead steps of under SmallestJump may take the trusted time. Any more add up to a jump.
@@ -58,10 +59,12 @@ type Clock struct {
 // belief is the time that a node trusts.
 type belief struct {
 	trusted    offset
+	spread     time.Duration // how much later it may be, until the clocks agree (spread.go)
 	since      time.Duration // when it was first trusted, or the jump that led to it happened
 	heedsUntil time.Duration // see heedLeases
 	crept      time.Duration // how much of mostCreep is spent; it comes back at the rate of drift
 	jump       *jump         // nil unless most clocks are far from the trusted time
+	overruled  *jump         // a minority's, which the operator has called wrong
 }
 
 // jump is a time that most clocks show, and that is not yet believed.
@@ -82,6 +85,8 @@ func (b *belief) needsOperator() bool {
 type Memo struct {
 	Shown time.Duration `json:"shown"` // what most clocks last showed, counted from 1970
 	Jump  time.Duration `json:"jump"`  // how far that was ahead of the trusted time
+	// ByMinority says that those were most of the clocks heard, but no majority of the voters.
+	ByMinority bool `json:"by_minority,omitempty"`
 }
 
 // Recall takes the Memo of the node's last process, before any peer is heard.
@@ -169,13 +174,14 @@ func (c *Clock) note(s sample) {
 const acceptMargin = 5 * time.Minute
 
 // Accept takes an operator's word for the time of day, and ends any doubt of clocks that show about that time.
-// It reports whether the node's time is now sure, and is that one.
+// The old time will do too, while no majority has left it. It reports whether the node's time is now sure, and is that one.
 func (c *Clock) Accept(timeOfDay time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	told, shown, b := timeOfDay-c.now, c.own, c.belief
 	if b != nil {
-		shown = b.trusted
+		shown = clamp(told, b.trusted, b.trusted+b.spread)
+		c.overrule(told)
 	}
 	if b != nil && b.jump != nil {
 		shown = b.jump.to
@@ -184,11 +190,23 @@ func (c *Clock) Accept(timeOfDay time.Duration) bool {
 		return false
 	}
 	if b == nil || b.jump != nil {
-		c.belief = &belief{trusted: shown, since: c.now}
+		c.belief = &belief{since: c.now}
 	}
+	c.belief.trusted, c.belief.spread = shown, 0
 	c.belief.heedsUntil = 0 // Peers that the operator has not reached yet still tell of the doubt.
 	c.review()
 	return true
+}
+
+// overrule ends a doubt that too few clocks have raised, if the operator's word is for the trusted time.
+func (c *Clock) overrule(told offset) {
+	b, off := c.belief, (told - c.belief.trusted).Abs()
+	if b.jump == nil || off > acceptMargin || off >= (told-b.jump.to).Abs() {
+		return
+	}
+	if !b.jump.byMajority && !far(c.vote(false).median(b.trusted), b.trusted) {
+		b.overruled, b.jump = b.jump, nil
+	}
 }
 
 // review works the time out afresh. Its cost goes by the peers, and not by the chains.
@@ -213,7 +231,8 @@ func (c *Clock) review() {
 func (c *Clock) updateMemo() {
 	switch b := c.belief; {
 	case b.needsOperator():
-		c.memo = Memo{Shown: c.now + b.jump.to, Jump: b.jump.to - b.trusted}
+		wasByMajority := c.memo != Memo{} && !c.memo.ByMinority
+		c.memo = Memo{Shown: c.now + b.jump.to, Jump: b.jump.to - b.trusted, ByMinority: !b.jump.byMajority && !wasByMajority}
 	case b.jump == nil:
 		c.memo = Memo{}
 	}
@@ -230,10 +249,17 @@ func (c *Clock) follow(v vote) {
 	if v.nodes >= c.quorum && v.agreesWithin(c.lease) {
 		shown = v.median(c.own) // If all are right, that is exactly the node's own.
 	}
-	if heard := v.heard().median(b.trusted); far(heard, b.trusted) && !far(shown, b.trusted) {
+	if v.near(b.trusted) == v.among {
+		b.overruled = nil
+	}
+	heard := v.heard().median(b.trusted)
+	if far(heard, b.trusted) && !far(shown, b.trusted) && (b.overruled == nil || far(heard, b.overruled.to)) {
 		shown = heard // Too few to be believed, but they may be right.
 	}
 	if !far(shown, b.trusted) {
+		if b.spread > 0 {
+			shown = c.respread(v)
+		}
 		step := min(shown-b.trusted, mostCreep-b.crept)
 		b.trusted, b.crept, b.jump = b.trusted+step, max(b.crept+step, 0), nil
 		return
@@ -249,8 +275,14 @@ func (c *Clock) follow(v vote) {
 	wait := min(b.jump.at-b.since, (shown - b.trusted).Abs(), LongestDoubt)
 	b.jump.to, b.jump.until = shown, max(b.jump.until, b.jump.at+wait, told)
 	b.jump.byMajority = b.jump.byMajority || v.near(shown) >= v.majority()
+	if b.spread == 0 && v.agreesWithin(SmallestJump) && !v.agreesWithin(c.lease) {
+		_, b.spread = c.earliest(v) // After a jump, nothing tells which of these clocks were the right ones.
+	}
 	if c.now >= b.jump.until && !b.needsOperator() && v.carries(shown, c.quorum) {
-		c.belief = &belief{trusted: shown, since: b.jump.at, crept: b.crept}
+		c.belief = &belief{trusted: shown, since: b.jump.at, crept: b.crept, spread: b.spread}
+		if b.spread > 0 {
+			c.belief.trusted = c.respread(v)
+		}
 	}
 }
 

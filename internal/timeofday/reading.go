@@ -23,7 +23,7 @@ type Reading struct {
 	span        time.Duration // from the earliest that it can be to the latest
 	bound       kv.Bound
 	isTrusted   bool
-	hasEarliest bool // span holds although no time is trusted
+	hasSpread   bool // see belief.spread
 	objects     bool // see Clock.objects
 	trusted     offset
 	doubtUntil  time.Duration
@@ -55,11 +55,10 @@ func (c *Clock) publish(v vote) {
 			r.bound = kv.Unknown // Only a majority is sure to have a right clock in it.
 		} else if !agreed {
 			r.bound = kv.Contested
-		} else if earliest, ok := c.earliest(v); ok {
-			r.span, r.hasEarliest = r.latest-min(earliest, r.latest), true
 		}
 	} else {
-		r.isTrusted, r.trusted, r.latest, r.Error = true, b.trusted, b.trusted, c.own-b.trusted
+		r.isTrusted, r.hasSpread, r.trusted, r.latest = true, b.spread > 0, b.trusted, b.trusted
+		r.Error = c.own - clamp(c.own, b.trusted, b.trusted+b.spread)
 		if j := b.jump; j != nil {
 			r.Jump, r.endless = j.to-b.trusted, b.needsOperator()
 			r.NeedsOperator = r.endless && j.byMajority
@@ -68,12 +67,14 @@ func (c *Clock) publish(v vote) {
 				r.bound = kv.Contested
 			}
 		}
+		r.latest += b.spread
+		r.span += b.spread
 	}
 	if r.bound == kv.Firm || len(c.chains) == 0 {
 		c.unsettledSince = c.now
 	}
 	unsettled := c.now - c.unsettledSince
-	if r.isTrusted || len(c.chains) == 0 || v.nodes < c.quorum && r.bound == kv.Firm { // Status reports so short a chain anyway.
+	if r.isTrusted && !r.hasSpread || len(c.chains) == 0 || v.nodes < c.quorum && r.bound == kv.Firm { // Status reports so short a chain anyway.
 		c.unconfirmedSince = c.now
 	}
 	r.Unconfirmed = c.now-c.unconfirmedSince > graceLeases*c.lease
@@ -89,7 +90,7 @@ func (c *Clock) Read() *Reading { return c.reading.Load() }
 // At returns the latest that the time of day can be, and how much is in doubt.
 func (r *Reading) At(now time.Duration) (kv.Timestamp, kv.Doubt) {
 	latest := kv.Timestamp((now + r.latest).Milliseconds())
-	if !r.isTrusted && !r.hasEarliest {
+	if !r.isTrusted {
 		return latest, kv.Doubt{Span: latest, Bound: r.bound}
 	}
 	return latest, kv.Doubt{Span: kv.Timestamp(r.span.Milliseconds()), Bound: r.bound}
@@ -106,7 +107,7 @@ func (r *Reading) Shown(now time.Duration) time.Time {
 // Tell returns the answer to a peer's question.
 func (r *Reading) Tell(now time.Duration) Word {
 	w := Word{TimeOfDay: now + r.own}
-	if r.isTrusted {
+	if r.isTrusted && (!r.hasSpread || r.Jump != 0) { // A Word has no spread, so a peer would take the earliest time for the exact one.
 		w.Trusted = now + r.trusted
 	}
 	if r.endless {

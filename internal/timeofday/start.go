@@ -49,29 +49,20 @@ func (c *Clock) begin(v vote) {
 		}
 		c.tie.heldUntil = c.now + min(c.now-c.tie.since, LongestDoubt)
 	}
-	if !c.waits() && v.agreesWithin(c.lease) && v.carries(shown, c.quorum) {
-		c.trust(shown - c.memo.left(c.now+shown))
+	if c.waits() || !v.agreesWithin(max(c.lease, SmallestJump)) || !v.carries(shown, c.quorum) {
+		return
 	}
+	var spread time.Duration
+	if !v.agreesWithin(c.lease) {
+		shown, spread = c.earliest(v)
+	}
+	c.trust(shown - c.memo.left(c.now+shown))
+	c.belief.spread = spread
 }
 
 // waits lets those with a memo go first, and the others inherit. The other way round, one node that has lost its memo would undo them all.
 func (c *Clock) waits() bool {
 	return c.now < c.tie.heldUntil || c.memo == (Memo{}) && c.peers.anyObjects()
-}
-
-// earliest is for a node that would trust a time, were the clocks not a few seconds apart.
-// It returns one that a majority of them has reached, as has every time that a peer trusts.
-func (c *Clock) earliest(v vote) (_ offset, ok bool) {
-	if c.waits() || c.objects() || !v.agreesWithin(SmallestJump) || !v.carries(v.median(c.own), c.quorum) || c.quorum == 0 {
-		return 0, false
-	}
-	earliest := v.lows[v.clocks()-v.majority()]
-	for _, s := range c.peers.samples {
-		if low, _ := s.bounds(s.Trusted); s.Trusted != 0 {
-			earliest = min(earliest, low)
-		}
-	}
-	return earliest, true
 }
 
 // objects reports whether a node with no time knows that a quorum's may be wrong.
@@ -80,6 +71,9 @@ func (c *Clock) objects() bool { return c.memo != Memo{} || c.now < c.tie.heldUn
 // left returns how much of the jump may be left in clocks that show the given time. Those that are
 // nearer to the time that was trusted than to the one that they jumped to count as set right.
 func (m Memo) left(timeOfDay time.Duration) time.Duration {
+	if m.ByMinority && timeOfDay < m.Shown-SmallestJump {
+		return 0 // Had most clocks made the jump, they would be past that time.
+	}
 	if left := min(m.Jump, timeOfDay-(m.Shown-m.Jump)); left > m.Jump/2 {
 		return left
 	}
