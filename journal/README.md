@@ -25,6 +25,9 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [second-sync](second-sync.md): half as many group commits, and why the next frame cannot be the note
 - [lease](lease.md): how long a failover takes, and keeping reads going through it
 - [pair-leases](pair-leases.md): leases for each pair of nodes, resting replicas, and what an idle node costs
+- [useful-answers](useful-answers.md): a member that answers, and yet stops its chain
+- [copied-folders](copied-folders.md): telling a folder from its copy, against forks and lost writes
+- [judging-moves](judging-moves.md): asking in every round whether a move is wanted, fits and gains
 - [arbiters](arbiters.md): keeping reads through the moment, while a lone survivor can still take over
 - [upgrades](upgrades.md): one format level that rises in two steps, and a lease and sizes that can change
 - [outage-settings](outage-settings.md): what to serve while the manager has no majority
@@ -132,6 +135,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [ordinary-trouble](ordinary-trouble.md): a storage service's errors, probes, and what operators type and save
 - [backup](backup.md): a cut across all chains with no clock, the archive, and restoring one chain or player
 - [restore-cases](restore-cases.md): the rare cases and mechanisms of backups and restores
+- [restore-evidence](restore-evidence.md): what a lost chain's restore goes by
 - [export](export.md): a backup as JSON lines, with exact totals
 - [import](import.md): moving in from Redis by scanning, not by replication
 - [following-redis](following-redis.md): how `import --follow` hears of changes, and when "safe" is true
