@@ -8,10 +8,11 @@ const (
 	// A copy also passes through the log and the feed, so a move starts only with its size to spare, up to mostSpareRoom.
 	// One that is under way needs none, and so is not called off for what it has itself written.
 	mostSpareRoom = 1 << 30
-	// A move that has run out of room waits for retryMoveAfter, doubled for each further try up to mostMoveTries.
-	retryMoveAfter leases = 15
-	mostMoveTries         = 9
+	mostMoveTries = 9
 )
+
+// A move that has run out of room waits for retryMoveAfter, doubled for each further try up to mostMoveTries.
+const retryMoveAfter leases = 15
 
 // bookings has the bytes that the moves of one round have yet to put on each node.
 type bookings map[*node]int64
