@@ -84,7 +84,7 @@ func FuzzScripts(f *testing.F) {
 			ending, keys := z.word("return reply|return reply|return {reply, KEYS}|error(reply)"), []string{z.word("k"), z.word("k")}
 			return scriptOf(z.word("EVAL|EVAL|EVAL_RO"), ending, keys, z.several(command, 200)...)
 		}
-		for range 4 {
+		for range 10 {
 			z.now++
 			for _, words := range [][]string{script(), txnOf(z.id(), script(), command()), execOf(nil, script(), txnOf(z.id(), script()))} {
 				if z.request.Parse(toArgs(words...)) == nil && bytes.Contains(z.run(&z.request, words), []byte("interpreter failed")) {

@@ -80,9 +80,9 @@ func TestARecordThatGrewUnreadIsReadWholeAndThenBecomesRows(t *testing.T) {
 	for _, before := range []string{"", "load", "write", "write load"} {
 		s, _ := coldStore(t, put(key, "", nil))
 		must(t, s.RequireFormat(format.Nine))
-		log := []kv.Entry{entry(1, append(bulk(key, 70<<10), put(key, "", nil))...)}
+		log := []kv.Entry{entry(1, append(bulk(key, 200<<10), put(key, "", nil))...)}
 		batch := s.engine.NewBatch(1)
-		for key, delta := range record.Deltas(new(record.Record), bulk(key, 70<<10)) {
+		for key, delta := range record.Deltas(new(record.Record), bulk(key, 200<<10)) {
 			batch.ChangeUnread(key, delta)
 		}
 		batch.Commit(s.Chain(1).checkpoint)
