@@ -40,6 +40,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [expiry](expiry.md): deadlines as logged deletes, a chain's time from its members' clocks, and a million keys at once
 - [time-of-day](time-of-day.md): one clock for each node, which gives an interval, and who may end a doubt
 - [clock-votes](clock-votes.md): one vote on the time for each machine, counted among all that ought to answer
+- [clock-spread](clock-spread.md): a trusted time with a spread, for clocks that are seconds apart
 - [repeats](repeats.md): which errors are an ID's outcome, and which speak of one attempt
 - [a-chains-end](a-chains-end.md): gaps that follow their slots, and when a retired chain may go
 - [request-ids](request-ids.md): why an ID belongs to every tag that its request names, at no cost to a purchase

@@ -220,9 +220,9 @@ func (x *execution) readAmongWrites(c call, p Protocol, out []byte) []byte {
 
 func isLimit(err error) bool {
 	switch err {
-	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed, errNeedsNine,
-		errTooManySources, script.ErrTooManySteps, script.ErrTooMuchMemory:
+	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed, errNeedsNine, errTooManySources:
 		return true
 	}
-	return false
+	_, ofScript := err.(script.Limit)
+	return ofScript
 }

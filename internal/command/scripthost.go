@@ -26,7 +26,7 @@ var (
 	errNotInScript     = errors.New("ERR This Redis command is not allowed from script")
 	errUndeclaredKey   = errors.New("ERR Script attempted to access a key that is not in KEYS, and shares no {hash tag} with one that is")
 	errUndeclaredRead  = errors.New("ERR Script attempted to access a key that is not in KEYS, which a read-only script cannot")
-	errCallReadsMuch   = errors.New("ERR a script's command would read more than 8 MiB; use HSCAN or SSCAN")
+	errCallReadsMuch   = script.Limit("ERR a script's command would read more than 8 MiB; use HSCAN or SSCAN")
 )
 
 // scriptHost runs a script's commands within its request's execution.
@@ -75,7 +75,7 @@ func (h *scriptHost) Call(words [][]byte, resp3 bool) (reply []byte, steps int, 
 	if x.needsClock {
 		x.fail(ErrMayBeDue)
 	}
-	if !isLimit(x.err) && !x.needsClock && !x.metDue && x.err != errCallReadsMuch {
+	if !isLimit(x.err) && !x.needsClock && !x.metDue {
 		x.err = nil
 	}
 	x.checkDraft(0)

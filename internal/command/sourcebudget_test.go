@@ -41,9 +41,18 @@ func TestAnExecWhoseScriptsPassALimitAppliesNothing(t *testing.T) {
 	for i := range 3 {
 		large = append(large, []string{"EVAL", fmt.Sprint("return ", i, " --", strings.Repeat("x", 220<<10)), "1", "{t}n"})
 	}
-	greedy := [][]string{{"EVAL", "return string.rep('x', 64 * 2^20)", "1", "{t}n"}}
-	for limit, scripts := range map[string][][]string{"640 KiB": large, "32 MiB": greedy} {
+	one := func(source string) [][]string { return [][]string{{"EVAL", source, "1", "{t}h"}} }
+	for limit, scripts := range map[string][][]string{
+		"640 KiB":              large,
+		"32 MiB":               one("return string.rep('x', 64 * 2^20)"),
+		"1 MiB for a string":   one("return string.rep('x', 2^20 + 1)"),
+		"32 deep":              one("local t = {} for i = 1, 40 do t = {t} end return t"),
+		"read more than 8 MiB": one("return #redis.call('HGETALL', KEYS[1])"),
+	} {
 		d := newDB(t)
+		for field := range 9 {
+			d.do("HSET", "{t}h", fmt.Sprint(field), strings.Repeat("v", MaxValue))
+		}
 		got := d.do(execOf(nil, append([][]string{{"INCR", "{t}n"}}, scripts...)...)...)
 		if !strings.HasPrefix(got.text, "EXECABORT") || !strings.Contains(got.text, limit) || d.effects != nil {
 			t.Errorf("over %s: got %v and %d bytes of effects", limit, got, len(d.effects))

@@ -8,8 +8,8 @@ import (
 )
 
 var (
-	errReplyTooLarge = errors.New("ERR script's reply exceeds maximum allowed size (8 MiB, and 1 MiB for a string)")
-	errReplyTooDeep  = errors.New("ERR script's reply has tables more than 32 deep")
+	errReplyTooLarge = Limit("ERR script's reply exceeds maximum allowed size (8 MiB, and 1 MiB for a string)")
+	errReplyTooDeep  = Limit("ERR script's reply has tables more than 32 deep")
 )
 
 // reply converts what the script has returned, as Redis does.

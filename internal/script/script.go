@@ -27,11 +27,16 @@ const (
 
 // The errors that end a script whatever pcall it is in.
 var (
-	ErrTooManySteps  = errors.New("ERR script exceeds its limit of 5 million steps, and changed nothing")
-	ErrTooMuchMemory = errors.New("ERR script exceeds its limit of 32 MiB of memory, and changed nothing")
+	ErrTooManySteps  = Limit("ERR script exceeds its limit of 5 million steps, and changed nothing")
+	ErrTooMuchMemory = Limit("ERR script exceeds its limit of 32 MiB of memory, and changed nothing")
 )
 
-var errSourceTooLong = errors.New("ERR script exceeds maximum allowed size (256 KiB)")
+// Limit is the error of a script that has gone over one. It ends the whole request, which then changes nothing.
+type Limit string
+
+func (l Limit) Error() string { return string(l) }
+
+var errSourceTooLong = Limit("ERR script exceeds maximum allowed size (256 KiB)")
 
 // Host is all that a script can reach. An error from it ends the script, and is what Run returns.
 type Host interface {
