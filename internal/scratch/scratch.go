@@ -29,12 +29,12 @@ func open(disk vfs.FS, dir string, logged bool) (t *Table, err error) {
 // Open returns a table that outlasts the command.
 func Open(dir string) (*Table, error) { return open(vfs.Default, dir, true) }
 
-// Temporary returns an empty table. It takes the folder over, and Close removes it.
+// Temporary returns an empty table, whose files only this process can read. It takes the folder over, and Close removes it.
 func Temporary(dir string) (*Table, error) {
 	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil {
 		return nil, err
 	}
-	t, err := open(vfs.Default, dir, false)
+	t, err := open(&sealedFS{FS: vfs.Default}, dir, false)
 	t.temporaryDir = dir
 	return t, err
 }
