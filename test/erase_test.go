@@ -203,3 +203,39 @@ func TestAReplicaThatMissedAPurgeIsNotSentAnErasedPlayer(t *testing.T) {
 		t.Errorf("the erased data is in %v", paths)
 	}
 }
+
+//ci:long
+func TestABackupAmidASplitLacksAnErasedPlayer(t *testing.T) {
+	t.Parallel()
+	const secret, first, later = "Ada Lovelace of Ockham", "{d}", "{a}" // Both move, in that order.
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 4, Settings: view.Settings{Chains: 1, Replicas: 2},
+		Prepare: func(p *cluster.Process) {
+			if p.Role == cluster.Node {
+				p.Argv = append(p.Argv, "--copy-rate=2MiB")
+			}
+		}})
+	ctx, store := clustertest.Context(t), dial(t, c)
+	_, err := store.Commit(ctx, client.NewTxn().Set(first, secret))
+	must(t, err)
+	for i := range 60 {
+		_, err := store.Commit(ctx, client.NewTxn().Set(fmt.Sprint(later, i), strings.Repeat("x", 500_000)))
+		must(t, err)
+	}
+	picket(t, c, "settings", "--chains=2")
+	await(t, c, "the player has been copied", func(s *control.Status) bool {
+		return len(s.Chains) == 2 || len(s.Moves) > 0 && s.Moves[0].Done > 1<<20
+	})
+	_, err = store.EraseTag(ctx, first)
+	must(t, err)
+	backup := t.TempDir()
+	picket(t, c, "backup", backup)
+	if paths := filesWith(backup, secret); len(paths) > 0 {
+		t.Errorf("the erased data is in %v", paths)
+	}
+
+	fresh := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 2, Settings: view.Settings{Chains: 1, Replicas: 2}})
+	picket(t, fresh, "restore", backup)
+	if keys, err := dial(t, fresh).EraseTag(clustertest.Context(t), later); keys != 60 || err != nil {
+		t.Errorf("the restored cluster has %d of the other player's keys: %v", keys, err)
+	}
+}

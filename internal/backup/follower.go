@@ -25,6 +25,8 @@ type follower struct {
 	storage *storage
 	// earlier is nil, unless an unfinished backup is being carried on.
 	earlier map[view.ChainID]snapshotNote
+	// firstCut is set for a backup, and not for an archive's later rounds.
+	firstCut bool
 
 	mu     sync.Mutex
 	chains map[view.ChainID]*followed
@@ -36,6 +38,8 @@ type followed struct {
 	tenure tenure
 	// renewed says that the files do not go on from the last cut.
 	renewed bool
+	// admitted says that it has no snapshot, and is followed from its first entry.
+	admitted bool
 	// erased says that the changes have an erasure.
 	erased bool
 }
@@ -71,7 +75,7 @@ func (f *follower) admit() {
 	status := f.status.Load()
 	for _, chain := range slices.Concat(status.Chains, status.Slotless) {
 		if f.filesOf(chain.ID) == nil && !awaitsOrder(status, chain.ID) {
-			f.add(chain.ID, new(followed))
+			f.add(chain.ID, &followed{admitted: true})
 		}
 	}
 	for _, id := range f.active() {
@@ -80,6 +84,20 @@ func (f *follower) admit() {
 			f.add(id, &followed{ChainFiles: ChainFiles{File: File{Position: f.filesOf(id).end()}}, tenure: tenure{moved: true}, renewed: true})
 		}
 	}
+}
+
+// copyAdmitted gives a backup a snapshot of each new chain. Its entries would not do: they go back to before
+// the backup began, and may have the rows of a player who had been erased by then (X3).
+func (f *follower) copyAdmitted(ctx context.Context) error {
+	if !f.firstCut {
+		return nil
+	}
+	admitted := slices.DeleteFunc(f.active(), func(id view.ChainID) bool { return !f.filesOf(id).admitted })
+	err := eachChain(ctx, admitted, f.Parallel, f.renew)
+	if errors.Is(err, errGone) {
+		return errors.New(err.Error()) // That is the end of this cut only.
+	}
+	return err
 }
 
 // advance brings each chain to its place in the cut, or with none to its newest entry.
@@ -216,6 +234,9 @@ func (f *follower) storeChanges(ctx context.Context, id view.ChainID, files *fol
 // advanceToCut makes one attempt to bring all chains to one instant. It returns a time just after that, and a Manifest's Layout.
 func (f *follower) advanceToCut(ctx context.Context) (stamp, view.Layout, error) {
 	f.admit()
+	if err := f.copyAdmitted(ctx); err != nil {
+		return stamp{}, nil, err
+	}
 	chains, before := f.active(), f.status.Load()
 	cut, at, err := f.findCut(ctx, chains)
 	if err != nil {

@@ -47,6 +47,7 @@ func take(ctx context.Context, options Options, location string, forArchive bool
 
 	m := &Manifest{Version: unmovedFormat, Began: began, Archived: forArchive, Encrypted: len(c.Recipients) > 0, Keys: keyNames(c.Recipients), Settings: c.settings}
 	f := newFollower(c, s)
+	f.firstCut = true
 	if err := f.begin(ctx); err != nil {
 		return nil, err
 	}

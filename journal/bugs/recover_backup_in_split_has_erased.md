@@ -1,6 +1,6 @@
 # A backup that is taken while a split is copying holds a player who was erased before the backup began
 
-Scripts: `recover_backup_in_split_has_erased`. **Open.**
+Scripts: `recover_backup_in_split_has_erased`. **Fixed,** but for [rows that a chain holds and does not serve](recover_backup_after_split_has_erased.md).
 
 - **Found by** independent testing of `07516e4a`, in its part `recover`.
 - **How it showed.** Promise (docs/backup.md): a backup holds "nothing that was erased before it began". docs/erasing.md: the data
@@ -10,5 +10,8 @@ Scripts: `recover_backup_in_split_has_erased`. **Open.**
   new chain's file of changes has it. --control: the same, but the backup waits until the split has ended.
 - **Cause.** By reading: `follower.admit` (internal/backup/follower.go) follows the split's new chain from its first entry, so the
   backup has all the rows that were copied earlier.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/recover_backup_in_split_has_erased.py`, which is expected to fail.
+- **Fix.** Before it seeks its cut, a backup takes a snapshot of each chain that it has admitted. An archive's later rounds still follow a
+  new chain from its first entry, which is younger than the archive. A first version took the snapshot after the cut, and so spent one of
+  the backup's attempts on each new chain.
+- **Test.** `TestABackupAmidASplitLacksAnErasedPlayer` in `test`, which also restores the backup. Without the fix the value is in `changes/00001`.
+- **Cost.** A snapshot of the new chain in place of its changes, which had the same rows.
