@@ -207,8 +207,10 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	}
 	at.Chunks, at.Done = at.Chunks+1, s.Last
 	effects := kv.RestoreStep(*at, rows)
-	if !s.Last || !s.AfterLoss {
+	if !s.Last || s.Action == actFillTag {
 		return effects, nil
+	} else if !s.AfterLoss {
+		return append(effects, kv.ForgetRestoredEpoch()...), nil
 	}
 	effects = append(effects, kv.NoteRestoredEpoch(turn.Restart.Epoch)...)
 	if now := outvoted(turn.Time.Time(), s.Clocks); now.After(command.Horizon(state)) {

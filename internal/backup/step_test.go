@@ -98,3 +98,15 @@ func TestALargeTagNeedsRoomOnEachMember(t *testing.T) {
 		t.Errorf("20 MiB get %v, and 30 get %v", small, large)
 	}
 }
+
+// S6
+func TestOnlyAWholeRestoreForgetsTheEpochOfAnEarlierOne(t *testing.T) {
+	for act, want := range map[action]view.Epoch{actFill: 0, actFillTag: 900} {
+		head := memoryHead{state: kv.NewMemory()}
+		head.state.Apply(kv.RestoreStep(kv.Restoration{Backup: "b"}, kv.NoteRestoredEpoch(900)))
+		_, err := runStep(t.Context(), head, request{Action: act, Backup: "b", Tag: []byte("ann"), RequestID: "id", Last: true}, nil)
+		if got := kv.RestoredEpochOf(head.state); err != nil || got != want {
+			t.Errorf("after the last %s the epoch is %d: %v", act, got, err)
+		}
+	}
+}

@@ -15,6 +15,12 @@ func NoteRestoredEpoch(epoch view.Epoch) (effects Batch) {
 	return effects
 }
 
+// ForgetRestoredEpoch returns the effects that remove that record, which means nothing among another cluster's epochs.
+func ForgetRestoredEpoch() (effects Batch) {
+	effects.Add(Op{Kind: Delete, Key: restoredEpochKey})
+	return effects
+}
+
 // RestoredEpochOf returns the epoch at which the chain was last restored after a loss, or 0.
 func RestoredEpochOf(state Reader) view.Epoch {
 	stored, found := state.Get(restoredEpochKey, nil)
