@@ -104,3 +104,36 @@ func TestACheckSaysThatAnErasedPlayerCannotBeRestored(t *testing.T) {
 		check.Network = outdated{ignorant{check.Network, "check-tag"}}
 	}
 }
+
+// unanswered is ignorant, but breaks the connection in place of a refusal.
+type unanswered struct{ ignorant }
+
+func (u unanswered) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := u.Network.Dial(ctx, addr)
+	return unansweredConn{conn, u.action}, err
+}
+
+type unansweredConn struct {
+	net.Conn
+	action string
+}
+
+func (c unansweredConn) Write(b []byte) (int, error) {
+	if bytes.Contains(b, []byte(c.action)) {
+		c.Close()
+	}
+	return c.Conn.Write(b)
+}
+
+//ci:long
+func TestAPartialCheckListsThoughItCannotAskAboutErasures(t *testing.T) {
+	s := start(t, withChains(1))
+	s.commit(client.NewTxn().Set(anns, "100"))
+	dir, check := s.backUp(), s.options()
+	must(t, s.store.Transfer(clustertest.Context(t), gift("gift", anns, "{b}coins", 1)))
+	check.DryRun, check.Partial, check.Network = true, true, unanswered{ignorant{check.Network, "check-tag"}}
+	mended, err := backup.RestoreTag(t.Context(), check, dir, anns)
+	must(t, err)
+	s.expectUndone(mended, map[string]string{"gift": "home"})
+	expectError(t, mended.Unlisted, "whether the player has been erased")
+}
