@@ -21,6 +21,9 @@ and a row in both slots for each inner transfer that a tag's restore has listed.
 Always listing the away half would be simplest, but nearly every such half can run again, and the operator would compensate for nothing.
 Running it and listing a failure afterwards would hide the line from `--check`, and from a second run. So the command rehearses it first.
 
+The first rehearsal ran each half once, before any settlement, and so failed one that had waited for a refund. Settling first could fail others, whose `REQUIRE` a payout changes.
+So it tries all, settles what is decided, and tries the rest again. It was also wrong to end a half whose own chain was lost too: nothing then ran it. That one now stays pending.
+
 ## A horizon for each range
 
 A restore raises the chain's horizon to the present, and a merge spreads that to slots that were never lost. This is [still open](bugs/recover_merge_expires_fresh_ids.md).

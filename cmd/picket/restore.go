@@ -154,7 +154,7 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 func printSeals(m *backup.Mended) {
 	if m.Waits {
 		fmt.Printf("The chain stays SEALED, and refuses clients, because of chains %v, which are lost too. Restore those from this same archive: "+
-			"the last of those restores opens it. If their disks come back instead, run this again, which then lists their transfers too.\n", m.AlsoLost)
+			"the last of those restores opens it. If their disks come back instead, run this again, which then lists their transfers too, and discard this list.\n", m.AlsoLost)
 	}
 	if len(m.Opened) > 0 {
 		fmt.Printf("Chains %v had waited for this one, and serve again.\n", m.Opened)
@@ -205,6 +205,9 @@ func printCrossings(m *backup.Mended) {
 			fmt.Printf("  %q: its outcome is lost, so its home has given and is neither paid nor refunded; its steps are %s\n", t.ID, t.Steps)
 		} else if t.Undone == "unasked" {
 			fmt.Printf("  %q: it stays pending, for good if the other chain has forgotten its outcome; its steps are %s\n", t.ID, t.Steps)
+		} else if t.Undone == "verdict" {
+			fmt.Printf("  %q: it stays pending until its away half's chain, which was lost too, serves. If OUTCOME then says DONE, do nothing. "+
+				"If it is refused, take back what its further payees were paid; its steps are %s\n", t.ID, t.Steps)
 		} else if t.Undone == "both" {
 			fmt.Printf("  %q: both its halves are now undone, and its ID stays spent; the other chain's restore has listed it, so look again at how it was put right\n", t.ID)
 		} else if t.Undone == "remedy" {
@@ -250,6 +253,9 @@ func printUnpaid(parts []backup.Unpaid) {
 		fmt.Printf("  %q: its part for slot %d is unpaid", part.ID, part.Slot)
 		if part.Unsure {
 			fmt.Print(", unless it is among the transfers that could not be listed")
+		}
+		if len(part.Erased) > 0 {
+			fmt.Printf(", but do NOT make it if it is from or for %q, whom this run erases", part.Erased)
 		}
 		fmt.Printf("; its steps are %s\n", cmp.Or(part.Steps, "known only to your own records"))
 	}

@@ -22,6 +22,7 @@ type Crossing struct {
 	// It is the "remedy" if such a restore has listed it, and this one undoes only what may have been done since to put it right.
 	// It is the "outcome" if nobody knows that any more. The home has then given, and been neither paid nor refunded.
 	// It is "unasked" if the other chain could not be asked for that. It then stays pending, for good if that chain has forgotten it.
+	// It is the "verdict" if a payee has been paid, and another chain has lost the away half. That is delivered again, and could be refused.
 	Undone string
 	// Steps are the transfer's, if its home is still known or it has further payees. Otherwise Keys are those that its away half changed.
 	// A transfer that ran within a lost chain has neither.
@@ -37,6 +38,8 @@ type Unpaid struct {
 	command.SalePart
 	// Unsure says that its payee may have been paid, in a log that could not be read.
 	Unsure bool
+	// Erased are the keys whose tags this restore erases, in its payee's slot or its home's. To make the part would bring such a player back.
+	Erased []string
 }
 
 // Mended is the outcome of restoring one chain or one tag into a running cluster.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // sales keeps whole the transfers with further payees whose home is in the lost chain (B11).
@@ -17,6 +18,8 @@ type sales struct {
 	verdicts map[string][]byte
 	// rerun are the away halves in the lost chain that were done, and that the restore does again, by their serial in its outbox.
 	rerun map[command.Serial]command.Parcel
+	// rehearsed are the deliveries of those and all settlements, in an order that the keys allow.
+	rehearsed []request
 	// later are the listed parts of sales whose take is undone.
 	later []listedTransfer
 }
@@ -44,7 +47,8 @@ func (s *sales) noteVerdict(parcel command.Parcel, outcome []byte) {
 }
 
 // bindToVerdict is for a pending parcel that has had no effect in its away slot. If it is an away half whose verdict
-// a payee has followed, it did run once, and must not end otherwise now.
+// a payee has followed, it did run once, and must not end otherwise now. But if another chain has lost
+// a half that was done, only a courier can bring it there again, so it stays pending.
 func (l *loss) bindToVerdict(number command.Serial, parcel command.Parcel) {
 	verdict := l.sales.verdicts[parcel.Family()]
 	if verdict == nil || parcel.IsForPayee() {
@@ -55,8 +59,11 @@ func (l *loss) bindToVerdict(number command.Serial, parcel command.Parcel) {
 	case !command.IsDone(verdict):
 	case l.slots().Has(parcel.Away()):
 		l.sales.rerun[number] = parcel
-	default:
+	case l.isErased(parcel): // Nothing of its home may stay pending.
 		l.listAwayHalf(number, parcel)
+	default:
+		delete(l.outcomes, number)
+		l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "verdict", Steps: parcel.Steps()})
 	}
 }
 
@@ -65,6 +72,7 @@ func (l *loss) listAwayHalf(number command.Serial, parcel command.Parcel) {
 }
 
 // rehearse lists the away halves that the restored keys do not allow, and leaves the others to rerunAwayHalves.
+// One may need goods that a settlement or another half brings, so each is tried until nothing is left to wait for.
 func (l *loss) rehearse(ctx context.Context) error {
 	rerun := l.sales.rerun
 	if len(rerun) == 0 {
@@ -79,24 +87,49 @@ func (l *loss) rehearse(ctx context.Context) error {
 		return err
 	}
 	turn := kv.Turn{Time: kv.Timestamp(time.Now().UnixMilli()), Format: l.cluster.settings.Format}
-	for _, number := range slices.Sorted(maps.Keys(rerun)) {
-		if !rehearsal.Run(rerun[number], turn) {
-			l.listAwayHalf(number, rerun[number])
-			delete(rerun, number)
+	waiting := slices.Sorted(maps.Keys(rerun))
+	decided := slices.DeleteFunc(slices.Sorted(maps.Keys(l.outcomes)), func(number command.Serial) bool {
+		_, waits := rerun[number]
+		return waits
+	})
+	for len(waiting) > 0 {
+		var failed []command.Serial
+		for _, number := range waiting {
+			if rehearsal.Run(rerun[number], turn) {
+				l.sales.rehearsed = append(l.sales.rehearsed, request{Action: actDeliver, Transfer: number})
+				decided = append(decided, number)
+			} else {
+				failed = append(failed, number)
+			}
 		}
+		if waiting = failed; len(decided) == 0 { // The oldest is given up. Its home is still paid, which may help the rest.
+			l.listAwayHalf(waiting[0], rerun[waiting[0]])
+			decided, waiting = waiting[:1], waiting[1:]
+		}
+		for _, number := range decided {
+			if err := rehearsal.Settle(number, l.outcomes[number], turn); err != nil {
+				return err
+			}
+			l.sales.rehearsed = append(l.sales.rehearsed, request{Action: actSettle, Transfer: number})
+		}
+		decided = nil
 	}
 	return nil
 }
 
-// rerunAwayHalves comes before any settlement, so the keys are as in the rehearsal. Only a deadline can have passed since.
+// rerunAwayHalves comes before any other settlement, so the keys are as in the rehearsal. Only a deadline can have passed since.
 func (l *loss) rerunAwayHalves(ctx context.Context, f *filler) error {
 	listed := len(l.Crossings)
-	for _, number := range slices.Sorted(maps.Keys(l.sales.rerun)) {
-		answer, err := f.step(ctx, request{Action: actDeliver, Transfer: number}, nil)
+	for _, r := range l.sales.rehearsed {
+		var outcome []byte
+		if r.Action == actSettle {
+			outcome = l.outcomes[r.Transfer]
+		}
+		answer, err := f.step(ctx, r, outcome)
 		if err != nil {
 			return err
 		} else if answer.Outcome != nil && !command.IsDone(answer.Outcome) {
-			l.listAwayHalf(number, l.sales.rerun[number])
+			l.listAwayHalf(r.Transfer, l.sales.rerun[r.Transfer])
 		}
 	}
 	if len(l.Crossings) > listed && l.cluster.Listed != nil {
@@ -112,7 +145,7 @@ func (l *loss) listUnpaid() {
 		for i, part := range t.Sale.Parts {
 			name := transferName{t.Home, t.Number - command.Serial(t.Sale.Own) + command.Serial(i)}
 			if !l.listed[name] && unpaid[name].Steps == "" {
-				unpaid[name] = Unpaid{ID: string(t.ID), SalePart: part, Unsure: l.Unlisted != nil && !l.slots().Has(part.Slot)}
+				unpaid[name] = Unpaid{ID: string(t.ID), SalePart: part, Unsure: l.mayBeUnread(part.Slot), Erased: l.erasedIn(part.Slot, *t.HomeSlot)}
 			}
 		}
 	}
@@ -120,4 +153,15 @@ func (l *loss) listUnpaid() {
 	for _, name := range slices.SortedFunc(maps.Keys(unpaid), transferName.compare) {
 		l.Unpaid = append(l.Unpaid, unpaid[name])
 	}
+}
+
+// mayBeUnread reports whether another chain may have done more in a slot than the restore has seen.
+func (l *loss) mayBeUnread(slot view.Slot) bool {
+	mayHaveServed := func(other view.ChainID) bool { return l.reachOf(other).Has(slot) }
+	return !l.slots().Has(slot) && (l.Unlisted != nil || slices.ContainsFunc(l.AlsoLost, mayHaveServed))
+}
+
+// erasedIn returns the keys whose tags the restore erases in any of the slots.
+func (l *loss) erasedIn(slots ...view.Slot) []string {
+	return slices.DeleteFunc(slices.Clone(l.Erased), func(key string) bool { return !slices.Contains(slots, view.SlotOf([]byte(key))) })
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/backup"
-	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -74,8 +73,19 @@ func TestATraceNamesTheOtherPartsOfItsSale(t *testing.T) {
 //
 //ci:long
 func TestASaleThatHasPaidAPayeeStaysDone(t *testing.T) {
+	stageAWaitingSale(t, false)
+}
+
+// B11
+//
+//ci:long
+func TestASaleRunsAgainAfterTheRefundThatItWaitedFor(t *testing.T) {
+	stageAWaitingSale(t, true)
+}
+
+func stageAWaitingSale(t *testing.T, refunded bool) {
 	for range 3 {
-		if restoreAWaitingSale(t) {
+		if restoreAWaitingSale(t, refunded) {
 			return
 		}
 	}
@@ -83,22 +93,19 @@ func TestASaleThatHasPaidAPayeeStaysDone(t *testing.T) {
 }
 
 // restoreAWaitingSale returns false, before any loss, if the machine was so slow that the sale gave up waiting.
-func restoreAWaitingSale(t *testing.T) (staged bool) {
+func restoreAWaitingSale(t *testing.T, refunded bool) (staged bool) {
 	const buyer, seller, smith, friend = "{b}", "{f}", "{d}", "{a}" // in chains 0, 0, 1 and 2
 	dir, s := t.TempDir(), startInPairs(t, 3)
 	s.commit(client.NewTxn().Set(buyer+"coins", "1000"))
 	s.commit(client.NewTxn().Set(seller+"swords", "1"))
 	s.awaitOwnNodes()
 	a := s.startRounds(s.options(), dir)
-	status, err := s.Status(clustertest.Context(t))
-	must(t, err)
-	var down []*cluster.Process
-	for _, name := range status.Chain(2).Members {
-		down = append(down, s.Process(name))
-		s.Process(name).Kill()
-	}
+	revive := s.takeDown(2)
 	// The sale's away half waits, since the gift holds the only sword and may yet be refunded.
 	present := gift("gift", seller+"swords", friend+"swords", 1)
+	if refunded {
+		present = present.Give(friend+"coins", seller+"coins", 500)
+	}
 	sale := gift("sale", buyer+"coins", seller+"coins", 270).Give(seller+"swords", buyer+"swords", 1).Give(buyer+"coins", smith+"coins", 10)
 	both := func(send func(context.Context, *client.Transfer) error) {
 		must(t, errors.Join(send(clustertest.Context(t), present), send(clustertest.Context(t), sale)))
@@ -106,14 +113,23 @@ func restoreAWaitingSale(t *testing.T) (staged bool) {
 	both(s.store.StartTransfer)
 	s.awaitRound(dir, 0, buyer)
 	a.stop()
-	s.commit(client.NewTxn().IncrBy(seller+"swords", 1))
-	for _, node := range down {
-		must(t, node.Start())
+	if !refunded {
+		s.commit(client.NewTxn().IncrBy(seller+"swords", 1))
 	}
-	s.awaitOwnNodes()
+	revive()
 	if err := s.store.Transfer(clustertest.Context(t), sale); err != nil && strings.Contains(err.Error(), "held") {
 		s.KillAll()
 		return false
+	}
+	if refunded {
+		must(t, s.store.Transfer(clustertest.Context(t), sale))
+		s.loseOnly(0)
+		s.expectOutput([]string{"0 transfers cross"}, "restore", dir, "--chain=0")
+		must(t, s.store.Transfer(clustertest.Context(t), sale))
+		s.expectNumber(seller+"coins", 270)
+		s.expectNumber(seller+"swords", 0)
+		s.expectNumber(buyer+"swords", 1)
+		return true
 	}
 	both(s.store.Transfer)
 	s.loseOnly(0)
@@ -126,4 +142,79 @@ func restoreAWaitingSale(t *testing.T) (staged bool) {
 	s.expectNumber(buyer+"swords", 1)
 	s.expectNumber(smith+"coins", 10)
 	return true
+}
+
+// B11
+//
+//ci:long
+func TestAnUnpaidPartIsNotToBeMadeForAnErasedPlayer(t *testing.T) {
+	s := startInPairs(t, 2)
+	buyer, smith, seller := s.on(lost, 0, "coins"), s.on(lost, 1, "coins"), s.on(other, 0, "coins")
+	s.commit(client.NewTxn().Set(buyer, "1000"))
+	dir := s.backUp()
+	must(t, s.store.Transfer(clustertest.Context(t), gift("sale", buyer, seller, 270).Give(buyer, smith, 10)))
+	s.loseOnly(lost)
+	s.expectOutput([]string{"is unpaid, but do NOT make it"}, "restore", dir, "--chain=0", "--erase", smith)
+}
+
+// takeDown kills a chain's members.
+func (s *shop) takeDown(id view.ChainID) (revive func()) {
+	status, err := s.Status(clustertest.Context(s.t))
+	must(s.t, err)
+	for _, name := range status.Chain(id).Members {
+		s.Process(name).Kill()
+	}
+	return func() {
+		for _, name := range status.Chain(id).Members {
+			must(s.t, s.Process(name).Start())
+		}
+		s.awaitOwnNodes()
+	}
+}
+
+// B11
+//
+//ci:long
+func TestAPartInAnotherLostChainMayHaveBeenPaid(t *testing.T) {
+	const buyer, seller, smith = "{b}coins", "{c}coins", "{a}coins" // in chains 0, 1 and 2
+	s := startInPairs(t, 3)
+	s.commit(client.NewTxn().Set(buyer, "1000"))
+	dir, check := s.backUp(), s.options()
+	must(t, s.store.Transfer(clustertest.Context(t), gift("sale", buyer, seller, 270).Give(buyer, smith, 10)))
+	s.loseOnly(0, 1)
+	check.DryRun = true
+	mended, err := backup.RestoreChain(clustertest.Context(t), check, dir, 0, nil)
+	must(t, err)
+	if len(mended.Unpaid) != 1 || !mended.Unpaid[0].Unsure {
+		t.Errorf("it lists %+v as unpaid", mended.Unpaid)
+	}
+}
+
+// B11
+//
+//ci:long
+func TestAPendingSaleReachesASellerWhoseChainWasLostToo(t *testing.T) {
+	const buyer, seller, smith = "{b}coins", "{c}coins", "{a}coins" // in chains 0, 1 and 2
+	dir, s := t.TempDir(), startInPairs(t, 3)
+	s.commit(client.NewTxn().Set(buyer, "1000"))
+	s.awaitOwnNodes()
+	a := s.startRounds(s.options(), dir)
+	revive := s.takeDown(1)
+	sale := gift("sale", buyer, seller, 270).Give(buyer, smith, 10)
+	must(t, s.store.StartTransfer(clustertest.Context(t), sale))
+	s.awaitRound(dir, 0, buyer)
+	a.stop()
+	revive()
+	isDone := func() bool { return s.store.Transfer(clustertest.Context(t), sale) == nil }
+	eventually(t, "the sale is done", isDone)
+	s.loseOnly(0, 1)
+	for id, want := range []map[string]string{{"sale": "verdict"}, nil} {
+		mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, view.ChainID(id), nil)
+		must(t, err)
+		s.expectUndone(mended, want)
+	}
+	eventually(t, "the sale is done again", isDone)
+	s.expectNumber(buyer, 720)
+	s.expectNumber(seller, 270)
+	s.expectNumber(smith, 10)
 }

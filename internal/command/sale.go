@@ -122,7 +122,7 @@ type Rehearsal struct {
 
 // NewRehearsal returns one that has no rows yet.
 func NewRehearsal(parcels []Parcel) *Rehearsal {
-	r := &Rehearsal{map[string]bool{}, kv.NewMemory()}
+	r := &Rehearsal{map[string]bool{string(outboxKey): true, string(labelsKey): true, string(escrowKey): true}, kv.NewMemory()}
 	for _, p := range parcels {
 		if t, err := newTransfer(p.args); err == nil {
 			for _, key := range t.away.keys {
@@ -144,10 +144,21 @@ func (r *Rehearsal) Apply(effects kv.Batch) {
 	r.state.Apply(kept)
 }
 
-// Run reports whether a parcel's away half is done. The next one sees its effects.
+// Run reports whether a parcel's away half is done. Only then has it any effect, so it may be tried again.
 func (r *Rehearsal) Run(p Parcel, turn kv.Turn) bool {
 	turn.Overdue = true // Nothing has deleted what is due from the copy.
 	effects, outcome, err := p.deliverWithin(r.state, turn, turn.Chain)
+	if err != nil || !IsDone(outcome) {
+		return false
+	}
 	r.state.Apply(effects)
-	return err == nil && IsDone(outcome)
+	return true
+}
+
+// Settle is SettleRestored on the copy.
+func (r *Rehearsal) Settle(number Serial, outcome []byte, turn kv.Turn) error {
+	turn.Overdue = true
+	effects, err := SettleRestored(r.state, turn, number, outcome)
+	r.state.Apply(effects)
+	return err
 }
