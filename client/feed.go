@@ -157,15 +157,21 @@ type follower struct {
 	open, troubled chan struct{}
 	pages          chan routedPage
 	passed         sync.Map // by chain, the Cursor up to which its changes have been handled
+	lookouts       sync.Map // by chain, its *lookout
 }
 
 func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cursor) error {
 	first, turns, via := true, f.open, read
+	var awaited hold // for the page at this cursor
 	for rest := time.Duration(0); rest == 0 && ctx.Err() == nil || wait.Sleep(ctx, rest); {
 		turns <- struct{}{}
 		// A page has no deadline. On a slow link it would still be sent, only to be thrown away.
 		page, err := f.page(ctx, 1, via, key, chain, cursor)
-		page.early = err == nil && !f.hasPassed(page.after)
+		var held hold
+		if err == nil && page.Cursor != cursor {
+			held, err = f.holdOf(ctx, page, cursor)
+		}
+		page.early = held != hold{} && held != awaited
 		if err == nil && (first || page.Cursor != cursor) {
 			select {
 			case f.pages <- page:
@@ -187,7 +193,8 @@ func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cur
 		case err != nil:
 			return err
 		case page.early:
-			rest = min(max(2*rest, minPoll), maxPoll)
+			f.await(ctx, chain, held)
+			awaited, rest = held, 0
 			continue
 		case page.Cursor == End:
 			<-ctx.Done()
@@ -199,6 +206,7 @@ func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cur
 			rest = min(max(2*rest, minPoll), maxPoll)
 		}
 		cursor, key, first, turns, via = page.Cursor, cmp.Or(page.key, key), false, f.open, read
+		awaited = hold{}
 	}
 	return ctx.Err()
 }
@@ -209,20 +217,12 @@ type entryRef struct {
 	seq   uint64
 }
 
-func (f *follower) hasPassed(entry entryRef) bool {
-	stored, _ := f.passed.Load(entry.chain)
-	cursor, _ := stored.(Cursor)
-	var seq uint64
-	fmt.Sscanf(string(cursor), "%d-%d-", new(uint64), &seq)
-	return cursor == End || seq >= entry.seq
-}
-
 // routedPage is a Page, with what only Follow needs.
 type routedPage struct {
 	Page
 	key   string   // routes a request to the chain's members
 	after entryRef // must be handled before this page, since slots have come from that chain
-	early bool     // that entry has not been handled yet
+	early bool     // it must wait for changes in other chains
 }
 
 // page gives up after so many failed attempts.

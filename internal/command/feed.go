@@ -49,12 +49,13 @@ type Feed struct {
 	count      int
 	raw, moves bool
 	users      bool
+	nextMove   bool
 	keys       *acl.Keys // that the reader may see
 	// stamp is in each cursor, and ties it to one chain of one cluster.
 	stamp uint32
 }
 
-// ParseFeed parses what follows the name in: PICKET FEED chain OLDEST|NEWEST|cursor [COUNT n] [MOVES] [RAW] [USERS] [KEYS patterns]
+// ParseFeed parses what follows the name in: PICKET FEED chain OLDEST|NEWEST|cursor [COUNT n] [MOVES] [NEXTMOVE] [RAW] [USERS] [KEYS patterns]
 // There must be at least the first two words.
 func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 	id, ok := parseInt(args[0])
@@ -85,6 +86,8 @@ func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 			f.raw = true
 		case Is(options[0], "moves"):
 			f.moves = true
+		case Is(options[0], "nextmove"):
+			f.nextMove = true
 		case Is(options[0], "users"):
 			f.users = true
 		case Is(options[0], "keys") && len(options) > 1 && len(options[1]) <= acl.MaxRules && f.keys == nil:
@@ -141,6 +144,9 @@ func (f Feed) Page(history kv.History, out []byte) ([]byte, error) {
 	newest := history.Newest()
 	if from.Seq >= newest.Seq && from != newest {
 		return out, ErrBadCursor
+	}
+	if f.nextMove {
+		return f.lookAhead(history, from, newest, out)
 	}
 	start, at, shown, bytesRead := len(out), from, 0, 0
 	var entries []kv.Entry

@@ -29,6 +29,7 @@ type Life struct {
 	Born   view.Position
 	// Retired must be from before the read was admitted, so that the History has every change.
 	Retired, Gone bool
+	moves         pastMoves
 }
 
 // PageOfNoHistory is Page for the requests that need no replica. It reports whether this is one.
@@ -45,6 +46,9 @@ func (f Feed) PageOfNoHistory(out []byte) (_ []byte, answered bool, err error) {
 }
 
 func (f Feed) emptyPage(out []byte, cursor string) []byte {
+	if f.nextMove {
+		return f.nothingAhead(out, cursor)
+	}
 	return f.appendFooter(f.appendHeader(out, cursor, 0), 0, handOver{})
 }
 

@@ -183,6 +183,7 @@ func (s *Session) feedFrom(node string, args [][]byte) (page encoded, refusal er
 			if int(feed.Chain) >= s.node.Map().Settings.ChainsAtInit() {
 				feed.Life.Born, feed.Life.Unborn = command.Birth(state)
 			}
+			feed.NoteMoves(state)
 			if replica := s.node.Replica(feed.Chain); replica != nil {
 				page, refusal = feed.Page(replica.History(), nil)
 			} else {
@@ -199,6 +200,8 @@ func (s *Session) feedFrom(node string, args [][]byte) (page encoded, refusal er
 		return nil, command.ErrBadCursor
 	case bytes.HasPrefix(reply, []byte("-RESHARDED")):
 		return nil, command.ErrResharded
+	case bytes.HasPrefix(reply, []byte("-"+errSyntax.Error())) && slices.ContainsFunc(args, func(arg []byte) bool { return command.Is(arg, "nextmove") }):
+		return nil, errSyntax // A member of the last release, amid a rolling upgrade.
 	case bytes.HasPrefix(reply, []byte("-FELLOFF")):
 		return nil, command.ErrFellOff
 	}

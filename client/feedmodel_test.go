@@ -1,0 +1,222 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// modelChain is a chain's log and state, from which the server's own code makes pages.
+type modelChain struct {
+	id            view.ChainID
+	oldest        view.Position
+	view          view.Number
+	entries       []kv.Entry
+	state         *kv.Memory
+	tenure        view.Tenure
+	keys          []int
+	retired, gone bool
+}
+
+func (c *modelChain) Oldest() view.Position { return c.oldest }
+func (c *modelChain) GiveUp(view.Seq)       {}
+
+func (c *modelChain) Newest() view.Position {
+	if len(c.entries) == 0 {
+		return c.oldest
+	}
+	return c.entries[len(c.entries)-1].Position
+}
+
+func (c *modelChain) Entries(from view.Seq) []kv.Entry {
+	if from <= c.oldest.Seq || from > c.Newest().Seq {
+		return nil
+	}
+	return c.entries[from-c.oldest.Seq-1:][:1]
+}
+
+func (c *modelChain) log(effects kv.Batch) view.Position {
+	last := c.Newest()
+	c.entries = append(c.entries, kv.Entry{Position: view.Position{View: c.view, Seq: last.Seq + 1}, PrevView: last.View, Effects: effects})
+	c.state.Apply(effects)
+	return c.Newest()
+}
+
+func (c *modelChain) step(stage view.Stage) {
+	c.tenure.Stage, c.tenure.Slots = stage, slotsOf(c.keys)
+	c.log(kv.MoveStep(c.tenure, nil))
+}
+
+// slotsOf gives each key the slot of its number.
+func slotsOf(keys []int) view.Range {
+	if len(keys) == 0 {
+		return view.NoSlots
+	}
+	return view.Range{First: view.Slot(keys[0]), Last: view.Slot(keys[len(keys)-1])}
+}
+
+// feedModel is a cluster whose writes are numbered. An entry's time is its write's number.
+type feedModel struct {
+	sync.Mutex
+	*rand.Rand
+	chains, live []*modelChain // by ID, and in slot order
+	keyOf        []int         // by write
+}
+
+func (m *feedModel) addChain(at int, keys ...int) *modelChain {
+	c := &modelChain{id: view.ChainID(len(m.chains)), view: 1, state: kv.NewMemory(), keys: keys}
+	m.chains, m.live = append(m.chains, c), slices.Insert(m.live, at, c)
+	return c
+}
+
+func (m *feedModel) write(c *modelChain) {
+	for _, key := range c.keys {
+		var effects kv.Batch
+		effects.Add(kv.Op{Kind: kv.Clear, Key: fmt.Appendf([]byte{kv.SpaceIDList}, "tag%d", key)})
+		c.log(effects)
+		c.entries[len(c.entries)-1].Time = kv.Timestamp(len(m.keyOf))
+		m.keyOf = append(m.keyOf, key)
+	}
+}
+
+func (m *feedModel) move(from, to *modelChain, kept int) {
+	move := view.Move{Epoch: max(from.tenure.Settled, to.tenure.Settled) + 1, From: from.id, To: to.id, Slots: slotsOf(from.keys[kept:])}
+	to.tenure.Move, to.tenure.Copy = move, to.log(nil)
+	m.write(from)
+	m.write(to)
+	from.tenure.Move, from.tenure.Freeze = move, from.log(nil)
+	to.tenure.Freeze = from.tenure.Freeze
+	if len(to.keys) == 0 {
+		to.tenure.Born = to.log(nil)
+	}
+	from.keys, to.keys = from.keys[:kept], slices.Concat(to.keys, from.keys[kept:])
+	from.step(view.Released)
+	to.step(view.Acquired)
+	for _, c := range []*modelChain{from, to} {
+		c.tenure.Settled = move.Epoch + 1
+		c.step(view.Idle)
+		m.write(c)
+	}
+}
+
+// change does one thing at random. Only a lossy one takes entries away.
+func (m *feedModel) change(lossy bool) {
+	i := m.IntN(len(m.live))
+	switch c, event := m.live[i], m.IntN(10); {
+	case event < 3 && len(c.keys) > 1:
+		m.move(c, m.addChain(i+1), 1+m.IntN(len(c.keys)-1))
+	case event < 5 && i > 0:
+		m.move(c, m.live[i-1], 0)
+		c.retired, m.live = true, slices.Delete(m.live, i, i+1)
+	case event < 8 && lossy:
+		c = m.chains[m.IntN(len(m.chains))]
+		if aged := min(m.IntN(2*len(c.entries)+1), len(c.entries)); aged > 0 {
+			c.oldest, c.entries = c.entries[aged-1].Position, c.entries[aged:]
+		}
+		c.gone = c.gone || c.retired && len(c.entries) == 0 && m.IntN(2) == 0
+	case event == 8 && lossy: // It is lost, and restored.
+		c.oldest, c.entries, c.view = view.Position{Seq: 1}, nil, c.view+1
+		if c.tenure.Born.Seq > 0 {
+			c.tenure.Born = c.oldest
+		}
+		c.step(view.Idle)
+		m.write(c)
+		c.log(kv.NoteRestoredEpoch(c.tenure.Settled))
+	default:
+		m.write(c)
+	}
+}
+
+func (m *feedModel) answer(words []string) string {
+	m.Lock()
+	defer m.Unlock()
+	if words[1] == "CHAINS" {
+		return fmt.Sprint(":", len(m.chains))
+	}
+	var args [][]byte
+	for _, word := range words[2:] {
+		args = append(args, []byte(word))
+	}
+	feed, err := command.ParseFeed(args, view.Settings{FirstChains: 2})
+	if err != nil {
+		return "-" + err.Error()
+	}
+	c := m.chains[feed.Chain]
+	feed.Life = command.Life{IDs: len(m.chains), Born: c.tenure.Born, Retired: c.retired, Gone: c.gone}
+	feed.NoteMoves(c.state)
+	page, err := feed.Page(c, nil)
+	if err != nil {
+		return "-" + err.Error()
+	}
+	return strings.TrimSuffix(string(page), "\r\n")
+}
+
+// A reader starts on a cluster with a random past, and restarts at random while moves go on.
+// It must get each write that the feeds have once, and each key's in order.
+func TestFollowAgainstAModel(t *testing.T) {
+	var runs sync.WaitGroup
+	for first := range uint64(20) {
+		runs.Go(func() {
+			for seed := first; seed < 100; seed += 20 {
+				t.Run(fmt.Sprint(seed), func(t *testing.T) { followModel(t, seed) })
+			}
+		})
+	}
+	runs.Wait()
+}
+
+func followModel(t *testing.T, seed uint64) {
+	m := &feedModel{Rand: rand.New(rand.NewPCG(seed, 0)), keyOf: []int{-1}}
+	m.addChain(0, 0, 1, 2, 3)
+	m.addChain(1, 4, 5, 6, 7)
+	for range 4 + m.IntN(20) {
+		m.change(true)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	cursors, changesLeft := slices.Repeat([]Cursor{Oldest}, len(m.chains)), 4
+	c := (&scriptedNode{feed: m.answer}).dial(t)
+	heard, latest := map[int]bool{0: true}, map[int]int{}
+	for done := false; !done; {
+		err := c.Follow(ctx, slices.Clone(cursors), func(page Page) error {
+			m.Lock()
+			defer m.Unlock()
+			for _, e := range page.Entries {
+				write := int(e.Time.UnixMilli())
+				key := m.keyOf[write]
+				if write <= latest[key] {
+					return fmt.Errorf("chain %d gives write %d of key %d after write %d", page.Chain, write, key, latest[key])
+				}
+				heard[write], latest[key] = true, write
+			}
+			for len(cursors) <= page.Chain {
+				cursors = append(cursors, "")
+			}
+			cursors[page.Chain] = page.Cursor
+			if changesLeft > 0 && m.IntN(3) == 0 {
+				changesLeft--
+				m.change(false)
+			}
+			done = !slices.ContainsFunc(m.chains, func(c *modelChain) bool {
+				return slices.ContainsFunc(c.entries, func(e kv.Entry) bool { return !heard[int(e.Time)] })
+			})
+			if done || (len(page.Entries) > 0 || page.Cursor == End) && m.IntN(4+len(m.chains)) == 0 {
+				return io.EOF
+			}
+			return nil
+		})
+		if err != io.EOF {
+			t.Fatalf("at %v: %v", cursors, err)
+		}
+	}
+}

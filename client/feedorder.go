@@ -1,0 +1,172 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// A page names the entry of another chain that must come before it. That is not enough once ageing or a restore has
+// taken either entry. Such a page instead waits until no hand-over of an earlier epoch is still to be handled (F6).
+// The earliest of those waits for nothing, so chains never wait for each other.
+
+// ahead is a reply to NEXTMOVE. The zero value is that of a node which is too old to know the option.
+type ahead struct {
+	at    Cursor
+	what  string // follows at: OUT, IN, NONE or MORE
+	epoch view.Epoch
+	whole bool // the chain had no hand-over before the cursor that was asked about
+	asked time.Time
+}
+
+// lookout has the latest that is known of what lies ahead in one chain's feed.
+type lookout struct {
+	sync.Mutex
+	ahead
+}
+
+// hold is what a page waits for. The zero value is nothing.
+type hold struct {
+	after  entryRef
+	epoch  view.Epoch // 0 if only after is known
+	chains int        // if not 0, it waits for all of so many, and not only for that of after
+}
+
+func positionOf(cursor Cursor) (at view.Position) {
+	fmt.Sscanf(string(cursor), "%d-%d-", &at.View, &at.Seq)
+	return at
+}
+
+func isStart(cursor Cursor) bool { return cursor == Oldest || cursor == First }
+
+func (f *follower) cursorOf(chain int) Cursor {
+	stored, _ := f.passed.Load(chain)
+	cursor, _ := stored.(Cursor)
+	return cmp.Or(cursor, First)
+}
+
+func (f *follower) hasPassed(entry entryRef) bool {
+	cursor := f.cursorOf(entry.chain)
+	return cursor == End || positionOf(cursor).Seq >= view.Seq(entry.seq)
+}
+
+// holdOf returns what a page that has just been read from the cursor must wait for.
+func (f *follower) holdOf(ctx context.Context, page routedPage, cursor Cursor) (h hold, _ error) {
+	if !f.hasPassed(page.after) {
+		h.after = page.after
+		if isStart(f.cursorOf(page.after.chain)) { // That chain may itself be waiting for the slots' older changes.
+			h.chains = page.Chains
+		}
+	}
+	if isStart(cursor) && page.key != "" { // A page with no key is from a release that moves no slots.
+		start, err := f.askAhead(ctx, page.key, page.Chain, cursor, "COUNT", "0")
+		if err != nil || start.what == "" {
+			return hold{after: h.after}, err
+		}
+		cursor = start.at
+		if !start.whole {
+			h.chains = page.Chains
+		}
+	}
+	if h == (hold{}) {
+		return h, nil
+	}
+	next, err := f.nextMove(ctx, page.key, page.Chain, cursor, time.Now(), 0)
+	switch {
+	case err != nil || next.what == "":
+		return hold{after: h.after}, err
+	case next.what == "NONE", next.what == "IN" && next.at == cursor:
+		h.epoch = next.epoch
+	default:
+		h.epoch = next.epoch - 1
+	}
+	return h, nil
+}
+
+// await returns once a chain's hold has ended, or ctx has.
+func (f *follower) await(ctx context.Context, chain int, h hold) {
+	since, other, end := time.Now(), 0, h.chains
+	if h.chains == 0 {
+		other, end = h.after.chain, h.after.chain+1
+	}
+	for rest := minPoll; other < end && ctx.Err() == nil; {
+		if other == chain || f.isClear(ctx, other, h, since) {
+			other++
+		} else {
+			wait.Sleep(ctx, rest)
+			rest = min(2*rest, maxPoll)
+		}
+	}
+}
+
+// isClear reports whether a chain has nothing left that must come before a page which has been held since then.
+func (f *follower) isClear(ctx context.Context, chain int, h hold, since time.Time) bool {
+	if h.epoch == 0 {
+		return chain != h.after.chain || f.hasPassed(h.after)
+	}
+	next, err := f.nextMove(ctx, strconv.Itoa(rand.Int()), chain, f.cursorOf(chain), since, h.epoch)
+	switch {
+	case err != nil: // That chain's own reader reports it, if it lasts.
+		return false
+	case next.what == "":
+		return chain != h.after.chain || f.hasPassed(h.after)
+	}
+	return next.what == "NONE" || next.epoch > h.epoch || next.epoch == h.epoch && next.what == "IN"
+}
+
+// nextMove finds the first hand-over after a cursor. An earlier NONE stands if it is from since or later,
+// or if the chain had by then reached the given epoch, which may be 0 for none.
+func (f *follower) nextMove(ctx context.Context, key string, chain int, cursor Cursor, since time.Time, epoch view.Epoch) (ahead, error) {
+	stored, _ := f.lookouts.LoadOrStore(chain, new(lookout))
+	l := stored.(*lookout)
+	l.Lock()
+	defer l.Unlock()
+	switch {
+	case l.what == "NONE" && (l.asked.After(since) || epoch > 0 && l.epoch >= epoch):
+		return l.ahead, nil
+	case l.what == "" || cursor == End || positionOf(cursor).Compare(positionOf(l.at)) > 0:
+	case l.what == "NONE":
+		cursor = l.at
+	default:
+		return l.ahead, nil
+	}
+	for {
+		var err error
+		if l.ahead, err = f.askAhead(ctx, key, chain, cursor); l.what != "MORE" {
+			return l.ahead, err
+		}
+		cursor = l.at
+	}
+}
+
+func (f *follower) askAhead(ctx context.Context, key string, chain int, cursor Cursor, options ...string) (ahead, error) {
+	asked := time.Now()
+	reply, err := f.doUpTo(ctx, 1, read, key, append([]string{"PICKET", "FEED", strconv.Itoa(chain), string(cursor), "MOVES", "NEXTMOVE"}, options...))
+	switch {
+	case err != nil && strings.Contains(err.Error(), "syntax error"):
+		return ahead{}, nil
+	case errors.Is(err, ErrFellOff) && f.cursorOf(chain) == Oldest: // The oldest entry went meanwhile.
+		return ahead{}, ErrUnavailable
+	case err != nil:
+		return ahead{}, fmt.Errorf("chain %d: %w", chain, err)
+	}
+	var p parser
+	parts := p.array(reply, 0)
+	if len(parts) != 4 {
+		return ahead{}, p.err
+	}
+	next := ahead{Cursor(p.text(parts[0])), p.text(parts[1]), view.Epoch(p.number(parts[2])), p.number(parts[3]) == 1, asked}
+	if p.err != nil {
+		return ahead{}, p.err
+	}
+	return next, nil
+}
