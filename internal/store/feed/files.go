@@ -193,6 +193,9 @@ func (f *files) open(found func(*block)) error {
 	if err := disk.MakeDir(f.opts.FS, f.opts.Dir); err != nil {
 		return err
 	}
+	if err := disk.Remove(f.opts.FS, f.thinningPath()); err != nil {
+		return err
+	}
 	names, err := f.opts.FS.List(f.opts.Dir)
 	if err != nil {
 		return err
@@ -210,7 +213,7 @@ func (f *files) open(found func(*block)) error {
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(links)) {
-		labels := f.readIndex(number)
+		labels, _ := f.readIndex(number) // A label that is missing is a gap like any other.
 		pair := file{number: number, bytes: int64(len(labels)), stored: math.MinInt64, links: links[number]}
 		if info, err := f.opts.FS.Stat(f.path(blocksFormat, number)); err == nil {
 			pair.bytes += info.Size()
@@ -235,15 +238,14 @@ func (f *files) noteStored(b *block) {
 	f.all[i].stored = max(f.all[i].stored, b.stored)
 }
 
-// readIndex returns what it can. A label that is missing is a gap like any other.
-func (f *files) readIndex(number uint32) []byte {
+// readIndex returns what it can, even with an error.
+func (f *files) readIndex(number uint32) ([]byte, error) {
 	index, err := f.opts.FS.Open(f.path(indexFormat, number))
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer index.Close()
-	labels, _ := io.ReadAll(index)
-	return labels
+	return io.ReadAll(index)
 }
 
 // read returns a block's entries, or none if they are gone or damaged.
@@ -260,14 +262,22 @@ func (f *files) read(b *block) []kv.Entry {
 	return entries
 }
 
-func (f *files) tryRead(b *block) ([]kv.Entry, error) {
-	blocks, err := f.opts.FS.Open(f.path(blocksFormat, b.place.file))
+func (f *files) readAt(at place) ([]byte, error) {
+	blocks, err := f.opts.FS.Open(f.path(blocksFormat, at.file))
 	if err != nil {
 		return nil, err
 	}
 	defer blocks.Close()
-	data := make([]byte, b.place.size)
-	if _, err := blocks.ReadAt(data, int64(b.place.offset)); err != nil && err != io.EOF {
+	data := make([]byte, at.size)
+	if _, err := blocks.ReadAt(data, int64(at.offset)); err != nil && err != io.EOF {
+		return nil, err
+	}
+	return data, nil
+}
+
+func (f *files) tryRead(b *block) ([]kv.Entry, error) {
+	data, err := f.readAt(b.place)
+	if err != nil {
 		return nil, err
 	}
 	entries := parseBlock(data)
@@ -371,9 +381,12 @@ func (f *files) trim(since time.Duration, firstInUse uint32) (firstKept uint32, 
 		err = f.finish()
 	}
 	for size := f.measure(); err == nil && len(f.all) > 0; size = f.measure() {
-		oldest := f.all[0]
-		if oldest.stored > since && size <= max(f.opts.Bytes, f.stretched.Load()) && f.opts.Retention > 0 && oldest.number >= firstInUse {
+		oldest, limit := f.all[0], max(f.opts.Bytes, f.stretched.Load())
+		wanted := oldest.stored > since && f.opts.Retention > 0 && oldest.number >= firstInUse
+		if wanted && size <= limit {
 			return oldest.number, removed, nil
+		} else if wanted && f.thin(limit) {
+			continue
 		}
 		f.lostUpTo.Store(max(f.lostUpTo.Load(), int64(oldest.stored)))
 		f.cutShort.Store(oldest.stored > since && oldest.number >= firstInUse)
