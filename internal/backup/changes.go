@@ -158,7 +158,7 @@ func endOfPiece(replica Replica, end view.Position, to view.Seq) view.Position {
 
 // appliedEntries also tries the log, which is enough for a short backup of nodes that keep no feed.
 func appliedEntries(replica Replica, from view.Seq) []kv.Entry {
-	if entries := replica.Disk().History().Entries(from); len(entries) > 0 {
+	if entries := replica.Disk().AppliedEntries(from); len(entries) > 0 {
 		return entries
 	}
 	return replica.Disk().Entries(from, snapshot.ChunkBytes)

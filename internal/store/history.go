@@ -44,6 +44,9 @@ func (h applied) Entries(from view.Seq) []kv.Entry {
 	return entries
 }
 
+// AppliedEntries is History's Entries for backups, which have a pace of their own, and must not queue behind the feed's readers.
+func (c *Chain) AppliedEntries(from view.Seq) []kv.Entry { return c.feed.Entries(from) }
+
 func (h applied) GiveUp(seq view.Seq) { h.feed.GiveUp(seq) }
 
 // LeftFeed reports whether the entry has been applied, and the feed now begins after it. It does no I/O.
