@@ -39,6 +39,8 @@ type copyRequest struct {
 	WithLost bool `json:"with_lost,omitempty"`
 	// InUse asks for a list of the keys that are in use, at the end. A release of format 8 neither asks nor answers.
 	InUse bool `json:"in_use,omitempty"`
+	// FeedFrom asks only for a block of the feed. An older release begins a copy instead, and is hung up on.
+	FeedFrom view.Seq `json:"feed_from,omitempty"`
 }
 
 // copies holds a node's limits on snapshots in one direction.
@@ -181,6 +183,9 @@ func (n *node) serveCopy(conn net.Conn) error {
 	if err := peer.ReadJSON(conn, &request); err != nil {
 		return err
 	}
+	if request.FeedFrom > 0 {
+		return n.serveFeed(conn, request)
+	}
 	stream := paced{conn, n.pacing(n.ctx, n.copiesOut)}
 	for queued := true; queued; {
 		select {
@@ -205,7 +210,7 @@ func (n *node) serveCopy(conn net.Conn) error {
 	if _, err := stream.Write([]byte{copyBegins}); err != nil {
 		return err
 	}
-	if err := r.disk.WriteCopy(stream, request.WithLost); err != nil || !request.InUse {
+	if err := r.disk.WriteCopy(stream, request.WithLost, n.othersFeeds(request.Chain)); err != nil || !request.InUse {
 		return err
 	}
 	return r.disk.WriteInUse(stream)

@@ -600,11 +600,11 @@ func TestACopyGoesOnPastAValueThatNobodyHas(t *testing.T) {
 	must(t, source.flush())
 	flipIn(disk, filesUnder(t, disk, "node/data/blobs")[0], noise(1, 32))
 	flipInLog(t, disk, noise(1, 32))
-	if source.tryMend(group{}) == nil || source.Chain(1).WriteCopy(io.Discard, false) == nil {
+	if source.tryMend(group{}) == nil || source.Chain(1).WriteCopy(io.Discard, false, nil) == nil {
 		t.Fatal("the damage went unnoticed")
 	}
 	var stream bytes.Buffer
-	must(t, source.Chain(1).WriteCopy(&stream, true))
+	must(t, source.Chain(1).WriteCopy(&stream, true, nil))
 
 	away := storeWith(t, log[:1])
 	if _, err := away.Chain(1).ReceiveCopy(bytes.NewReader(stream.Bytes()), nil); err == nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/store/feed"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -44,7 +45,7 @@ func (h applied) Entries(from view.Seq) []kv.Entry {
 	return entries
 }
 
-// AppliedEntries is History's Entries for backups, which have a pace of their own, and must not queue behind the feed's readers.
+// AppliedEntries is History's Entries for backups and copies, which have a pace of their own, and must not queue behind the feed's readers.
 func (c *Chain) AppliedEntries(from view.Seq) []kv.Entry { return c.feed.Entries(from) }
 
 func (h applied) GiveUp(seq view.Seq) { h.feed.GiveUp(seq) }
@@ -66,7 +67,7 @@ func (s *Store) FeedStays() time.Duration { return s.opts.Feed.Stays() }
 
 // WriteCopy streams all that a new replica needs: a snapshot, and then the feed that leads up to it.
 // withLost lets it go on past the values and keys that no replica has. The copy is then short of them too (D6).
-func (c *Chain) WriteCopy(w io.Writer, withLost bool) error {
+func (c *Chain) WriteCopy(w io.Writer, withLost bool, others feed.Others) error {
 	past := noDamage
 	if withLost {
 		past = lostDamage
@@ -75,7 +76,7 @@ func (c *Chain) WriteCopy(w io.Writer, withLost bool) error {
 	if err := c.writeSnapshot(w, past); err != nil {
 		return err
 	}
-	return c.feed.Send(w, c.Applied())
+	return c.feed.Send(w, c.Applied(), others)
 }
 
 // ReceiveCopy is ReceiveSnapshot for what WriteCopy wrote.

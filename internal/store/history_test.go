@@ -85,7 +85,7 @@ func TestFeedTravelsWithACopy(t *testing.T) {
 	log := source.commitMore(0, nil, 100, 0)
 
 	var stream bytes.Buffer
-	must(t, source.Chain(0).WriteCopy(&stream, true))
+	must(t, source.Chain(0).WriteCopy(&stream, true, nil))
 	if _, err := learner.Chain(0).ReceiveCopy(bytes.NewReader(stream.Bytes()[:stream.Len()-5000]), nil); err == nil {
 		t.Fatal("a copy that was cut short was taken")
 	}
@@ -198,7 +198,7 @@ func TestTheOldestEntryLeadsToTheNewest(t *testing.T) {
 		source.commitMore(1, nil, 300, 0)
 		source.feed.Trim()
 	}}
-	must(t, source.Chain(0).WriteCopy(stream, true))
+	must(t, source.Chain(0).WriteCopy(stream, true, nil))
 	snapshot, err := learner.Chain(0).ReceiveCopy(stream, nil)
 	must(t, err)
 	must(t, learner.Chain(0).Install(snapshot))
@@ -234,7 +234,7 @@ func TestNoDateAgesTheFeedThroughARestartOrACopy(t *testing.T) {
 	spare := open(t, feedOptions(vfs.NewMem(), 64<<20))
 	defer spare.Close()
 	var stream bytes.Buffer
-	must(t, s.Chain(0).WriteCopy(&stream, true))
+	must(t, s.Chain(0).WriteCopy(&stream, true, nil))
 	copied, err := spare.Chain(0).ReceiveCopy(&stream, nil)
 	must(t, err)
 	must(t, spare.Chain(0).Install(copied))
@@ -253,7 +253,7 @@ func TestACopyLeavesExpiredEntriesBehind(t *testing.T) {
 	s.commit(0, log...)
 	s.runFor(0, log, time.Hour)
 	var stream bytes.Buffer
-	if must(t, s.Chain(0).WriteCopy(&stream, true)); bytes.Contains(stream.Bytes(), []byte("long ago")) {
+	if must(t, s.Chain(0).WriteCopy(&stream, true, nil)); bytes.Contains(stream.Bytes(), []byte("long ago")) {
 		t.Error("it has one")
 	}
 }

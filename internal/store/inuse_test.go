@@ -107,7 +107,7 @@ func TestANewReplicaLoadsWhatItsSourceUses(t *testing.T) {
 	t.Parallel()
 	source, _ := mostlyIdle(t)
 	var stream bytes.Buffer
-	must(t, source.Chain(1).WriteCopy(&stream, false))
+	must(t, source.Chain(1).WriteCopy(&stream, false, nil))
 	must(t, source.Chain(1).WriteInUse(&stream))
 	s := warmStore(t, testOptions(vfs.NewMem()))
 	copied, err := s.Chain(1).ReceiveCopy(&stream, nil)

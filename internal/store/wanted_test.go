@@ -44,7 +44,7 @@ func shortOf(t *testing.T, opts Options, log []kv.Entry, starts ...[]byte) *test
 
 func (s *testStore) copyWithLost() *bytes.Buffer {
 	var stream bytes.Buffer
-	must(s.t, s.Chain(1).WriteCopy(&stream, true))
+	must(s.t, s.Chain(1).WriteCopy(&stream, true, nil))
 	return &stream
 }
 
@@ -332,7 +332,7 @@ func TestACopyGoesOnPastKeysThatNobodyHas(t *testing.T) {
 	log := ofEveryKind()
 	// Too little is left of the large key to be rows, if its size decided that.
 	source := withBadBlocks(t, vfs.NewMem(), log, noise(30, 32), noise(130, 32), noise(200, 32), noise(235, 32), noise(269, 32))
-	if len(source.engine.Holes(1)) < 2 || len(source.engine.Gaps(1)) < 2 || source.Chain(1).WriteCopy(io.Discard, false) == nil {
+	if len(source.engine.Holes(1)) < 2 || len(source.engine.Gaps(1)) < 2 || source.Chain(1).WriteCopy(io.Discard, false, nil) == nil {
 		t.Fatalf("the source lacks only %v", source.engine.HolesAndGaps(1))
 	}
 	disk := vfs.NewCrashableMem()
@@ -377,10 +377,10 @@ func TestACopyStopsAtAHoleThatMayYetBeFilled(t *testing.T) {
 	log := []kv.Entry{entry(1, put("dwallet", "", []byte("100"))), entry(2)}
 	s := storeWith(t, log[:1])
 	must(t, s.Chain(1).Disown(t.Context()))
-	if s.Chain(1).WriteCopy(io.Discard, true) == nil {
+	if s.Chain(1).WriteCopy(io.Discard, true, nil) == nil {
 		t.Error("it goes on before anyone has been asked")
 	}
-	if s.tryMend(group{storeWith(t, log)}) == nil || s.Chain(1).WriteCopy(io.Discard, true) == nil {
+	if s.tryMend(group{storeWith(t, log)}) == nil || s.Chain(1).WriteCopy(io.Discard, true, nil) == nil {
 		t.Error("it goes on though a peer is only ahead")
 	}
 }

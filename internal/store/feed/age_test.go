@@ -104,7 +104,7 @@ func (n *node) writeBack() {
 func (n *node) copyFrom(source *node) {
 	var stream bytes.Buffer
 	upTo := view.Seq(len(source.added))
-	n.must(source.store.Chain(0).Send(&stream, upTo))
+	n.must(source.store.Chain(0).Send(&stream, upTo, nil))
 	copied, err := n.store.Chain(0).Receive(&stream, upTo)
 	n.must(err)
 	defer copied.Release()

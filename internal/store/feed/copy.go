@@ -19,23 +19,44 @@ const maxBlockBytes = 32 << 20
 
 var errBadCopy = errors.New("the copy of the change feed is malformed")
 
-// Send writes the entries, at least up to the given one.
-func (c *Chain) Send(w io.Writer, upTo view.Seq) error {
+// Others returns some entries in a row from another member's feed, starting at from, or none if no member gives that one.
+type Others func(from view.Seq) []kv.Entry
+
+// Send writes the entries, at least up to the given one. It fills the gaps from others, if that is not nil.
+func (c *Chain) Send(w io.Writer, upTo view.Seq, others Others) error {
 	var out []byte
-	for next := view.Seq(0); next <= upTo; {
+	first, any := c.find(0)
+	for next := first.prev.Seq + 1; any && next <= upTo; {
 		entries := c.blockFrom(next)
+		if len(entries) > 0 && entries[0].Seq <= next {
+			entries = entries[next-entries[0].Seq:]
+		} else if others != nil {
+			if theirs := c.unexpired(others(next)); len(theirs) > 0 && theirs[0].Seq >= next {
+				entries = theirs
+			}
+		}
 		if len(entries) == 0 {
 			break
 		}
 		next = entries[len(entries)-1].Seq + 1
-		out = appendBlock(be.AppendUint32(out[:0], 0), entries, nil)
-		be.PutUint32(out, uint32(len(out)-4))
+		out = AppendBlock(out[:0], entries)
 		if _, err := w.Write(out); err != nil {
 			return err
 		}
 	}
-	_, err := w.Write(make([]byte, 4))
+	_, err := w.Write(AppendBlock(nil, nil))
 	return err
+}
+
+// AppendBlock appends entries in a row as a block of the stream, or with none its end.
+func AppendBlock(out []byte, entries []kv.Entry) []byte {
+	start := len(out)
+	out = be.AppendUint32(out, 0)
+	if len(entries) > 0 {
+		out = appendBlock(out, entries, nil)
+		be.PutUint32(out[start:], uint32(len(out)-start-4))
+	}
+	return out
 }
 
 // Copy is a chain's feed as another replica had it. It is in the files, but no reader sees it until Replace.
@@ -65,7 +86,7 @@ func (c *Chain) receive(r io.Reader, upTo view.Seq) (blocks []*block, err error)
 	generation := c.generation + 1
 	c.mu.Unlock()
 	for last := view.Seq(0); ; {
-		entries, err := readBlock(r)
+		entries, err := ReadBlock(r)
 		if len(entries) == 0 {
 			return blocks, err
 		} else if entries[0].Seq <= last {
@@ -88,8 +109,8 @@ func (c *Chain) receive(r io.Reader, upTo view.Seq) (blocks []*block, err error)
 	}
 }
 
-// readBlock returns no entries and no error at the end of the stream.
-func readBlock(r io.Reader) ([]kv.Entry, error) {
+// ReadBlock returns no entries and no error at the end of the stream.
+func ReadBlock(r io.Reader) ([]kv.Entry, error) {
 	var size [4]byte
 	if _, err := io.ReadFull(r, size[:]); err != nil || be.Uint32(size[:]) == 0 {
 		return nil, err
