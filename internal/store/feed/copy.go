@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -85,10 +84,14 @@ func (c *Chain) receive(r io.Reader, upTo view.Seq) (blocks []*block, err error)
 	c.mu.Lock()
 	generation := c.generation + 1
 	c.mu.Unlock()
+	var written, unwrittenBytes int
 	for last := view.Seq(0); ; {
 		entries, err := ReadBlock(r)
-		if len(entries) == 0 {
-			return blocks, err
+		if err != nil {
+			return nil, err
+		} else if len(entries) == 0 {
+			c.store.writePiece(blocks[written:])
+			return blocks, nil
 		} else if entries[0].Seq <= last {
 			return nil, errBadCopy
 		}
@@ -101,10 +104,11 @@ func (c *Chain) receive(r io.Reader, upTo view.Seq) (blocks []*block, err error)
 				entries = entries[1:]
 			}
 			blocks = append(blocks, b)
-			c.store.enqueue(b)
+			unwrittenBytes += b.bytes
 		}
-		if c.store.backlog.Load() >= disk.SyncBytes {
-			c.store.Trim() // A copy must not outrun the disk, nor the limit on its size.
+		if unwrittenBytes >= c.store.opts.pieceBytes() {
+			c.store.writePiece(blocks[written:])
+			written, unwrittenBytes = len(blocks), 0
 		}
 	}
 }

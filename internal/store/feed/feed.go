@@ -199,13 +199,13 @@ func (s *Store) Trim() {
 	s.writeQueue()
 	s.saveAges(now)
 	// A file must not go before its entries' expiry is saved, or a replay would bring them back.
-	firstKept, removed, err := s.files.trim(s.savedAt-s.opts.Retention, s.firstFileInUse())
+	removed, err := s.files.trim(s.savedAt-s.opts.Retention, s.firstFileInUse())
 	if s.opts.Check(err); !removed {
 		return
 	}
 	for _, c := range s.allChains() {
 		c.mu.Lock()
-		c.blocks = slices.DeleteFunc(c.blocks, func(b *block) bool { return b.entries == nil && b.place.file < firstKept })
+		c.blocks = slices.DeleteFunc(c.blocks, func(b *block) bool { return b.entries == nil && !s.files.has(b.place.file) })
 		c.mu.Unlock()
 	}
 }
@@ -277,6 +277,8 @@ type block struct {
 	ran time.Duration
 	// dated is the time of day that stored stands for, in a block that was found with no stamp.
 	dated kv.Timestamp
+	// made is the date of its newest entry, in a block of a copy. Otherwise it is 0.
+	made kv.Timestamp
 
 	entries []kv.Entry  // until it has been written; they are only ever appended to
 	bytes   int         // of those

@@ -31,7 +31,7 @@ import (
 //	entry:  view, time, size of the effects (uvarints), effects
 //	label:  checksum (4), chain (2), generation (8), the position before it (16), last (8), date (8), offset (4), size (4),
 //	        size of the values that it refers to (4)
-//	stamp:  inverted checksum (4), the node's running time (8), the chain's that it logs (8), its last entry's view (8), zeros
+//	stamp:  inverted checksum (4), the node's running time (8), the chain's that it logs (8), its last entry's view (8), a copy's date (8), zeros
 //
 // A release of format 8 ages blocks by their dates, and writes no stamps. It skips one, since that is as long as a label and unsound.
 //
@@ -131,6 +131,7 @@ func appendStamp(out []byte, b *block) []byte {
 	be.PutUint64(stamp[4:], uint64(b.stored))
 	be.PutUint64(stamp[12:], uint64(b.ran))
 	be.PutUint64(stamp[20:], uint64(b.lastView))
+	be.PutUint64(stamp[28:], uint64(b.made))
 	be.PutUint32(stamp[:], ^crc32.Checksum(stamp[4:], castagnoli))
 	return append(out, stamp[:]...)
 }
@@ -140,6 +141,7 @@ func (b *block) takeStamp(rest []byte) {
 	if len(rest) >= labelLen && be.Uint32(rest) == ^crc32.Checksum(rest[4:labelLen], castagnoli) {
 		b.stored, b.ran = time.Duration(be.Uint64(rest[4:])), time.Duration(be.Uint64(rest[12:]))
 		b.lastView, b.dated = view.Number(be.Uint64(rest[20:])), 0
+		b.made = kv.Timestamp(be.Uint64(rest[28:]))
 	}
 }
 
@@ -157,6 +159,7 @@ type file struct {
 	number uint32
 	bytes  int64         // of both
 	stored time.Duration // that of its newest block
+	contents
 
 	links      map[blob.FileID]*link
 	valueBytes int64 // that it refers to
@@ -221,7 +224,9 @@ func (f *files) open(found func(*block)) error {
 		for rest := labels; len(rest) >= labelLen; rest = rest[labelLen:] {
 			if sound(rest[:labelLen]) {
 				b := parseLabel(rest, number)
+				date := b.dated
 				b.takeStamp(rest[labelLen:])
+				pair.add(b, date)
 				pair.valueBytes += int64(b.place.valueBytes)
 				found(b)
 			}
@@ -234,7 +239,7 @@ func (f *files) open(found func(*block)) error {
 
 // noteStored follows open, once the block has a running time.
 func (f *files) noteStored(b *block) {
-	i, _ := slices.BinarySearchFunc(f.all, b.place.file, func(pair file, number uint32) int { return cmp.Compare(pair.number, number) })
+	i, _ := f.search(b.place.file)
 	f.all[i].stored = max(f.all[i].stored, b.stored)
 }
 
@@ -318,6 +323,7 @@ func (f *files) write(queue []*block) (places []place, err error) {
 			at.valueBytes += uint32(ref.Size())
 		}
 		places, f.labeled = append(places, at), appendStamp(appendLabel(f.labeled, b, at), b)
+		last.add(b, b.date())
 		last.bytes += int64(at.size) + 2*labelLen
 		last.valueBytes += int64(at.valueBytes)
 		if last.stored = max(last.stored, b.stored); len(f.buffer) >= disk.SyncBytes || f.isFull() {
@@ -375,8 +381,7 @@ func (f *files) close() error {
 }
 
 // trim removes the oldest files while they have nothing since that running time, take too much, or are not in use.
-// It returns the number of the first that is kept.
-func (f *files) trim(since time.Duration, firstInUse uint32) (firstKept uint32, removed bool, err error) {
+func (f *files) trim(since time.Duration, firstInUse uint32) (removed bool, err error) {
 	if f.blocks != nil && time.Since(f.started) > f.opts.grain() {
 		err = f.finish()
 	}
@@ -384,18 +389,22 @@ func (f *files) trim(since time.Duration, firstInUse uint32) (firstKept uint32, 
 		oldest, limit := f.all[0], max(f.opts.Bytes, f.stretched.Load())
 		wanted := oldest.stored > since && f.opts.Retention > 0 && oldest.number >= firstInUse
 		if wanted && size <= limit {
-			return oldest.number, removed, nil
+			return removed, nil
 		} else if wanted && f.thin(limit) {
 			continue
+		}
+		var i int
+		if wanted {
+			i = f.firstToGo()
 		}
 		f.lostUpTo.Store(max(f.lostUpTo.Load(), int64(oldest.stored)))
 		f.cutShort.Store(oldest.stored > since && oldest.number >= firstInUse)
 		if len(f.all) == 1 {
 			err = f.close()
 		}
-		err, f.all, removed = errors.Join(err, f.remove(oldest)), f.all[1:], true
+		err, f.all, removed = errors.Join(err, f.remove(f.all[i])), slices.Delete(f.all, i, i+1), true
 	}
-	return f.next, removed, err
+	return removed, err
 }
 
 // trimFrom removes the newest files, from this one on. None may be open.
@@ -418,4 +427,11 @@ func (f *files) remove(pair file) (err error) {
 }
 
 // has reports whether a file has not been trimmed.
-func (f *files) has(number uint32) bool { return len(f.all) > 0 && number >= f.all[0].number }
+func (f *files) has(number uint32) bool {
+	_, found := f.search(number)
+	return found
+}
+
+func (f *files) search(number uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(f.all, number, func(pair file, number uint32) int { return cmp.Compare(pair.number, number) })
+}
