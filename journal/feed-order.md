@@ -1,0 +1,26 @@
+# Ordering feeds whose hand-overs are gone
+
+**The problem.** A reader was held only by the entry with which slots came to a chain, which names a number in the source's log.
+Ageing takes that entry, and a wallet's changes then [came backwards](bugs/callers_item7_feed_oldest_out_of_order.md). A restore
+takes the entry or the number, and a reader then [waited for good](bugs/design_feed_stalls_after_restore.md).
+
+| Option | Verdict |
+|---|---|
+| Start at the source that the tenure names | It names only the last move, and says nothing of slots that went through a chain that is gone |
+| Keep every hand-over in the tenure or the map | It grows without bound, and clusters that have already moved lack it |
+| Order by the entries' times | They may step back |
+| Pass a source once it is read to its end | Two chains that have traded slots wait for each other |
+| Drop the older changes | They are within the retention |
+| Look ahead for releases, and order them by epoch | Chosen. Only this one was built |
+
+**Why it works.** A feed loses only its start. So while it has a key's older change, it has the later entry with which the slot
+left. Epochs rise along a slot's way, and along each log. A chain's first page waits for every release before the epoch of its own
+next hand-over. So the earliest hand-over never waits, and there is no cycle. Nothing new is stored, and cursors keep their form.
+A held chain's cursor stays `OLDEST`, so a reader that restarts works the same holds out again. A chain that is gone gives its `END`
+only after every release, since slots may have gone through it.
+
+**A wrong guess.** To spare a scan of the whole feed, the search stops at the freeze of the chain's last move. The first version
+then said that nothing follows, though the release comes just after. The model test failed dozens of its seeds at once. The freeze
+now stands for its release.
+
+**Not in the model.** Entries age and chains are restored only before the reader starts, and each chain has one replica.
