@@ -63,6 +63,7 @@ type belief struct {
 	since      time.Duration // when it was first trusted, or the jump that led to it happened
 	heedsUntil time.Duration // see heedLeases
 	crept      time.Duration // how much of mostCreep is spent; it comes back at the rate of drift
+	held       time.Duration // how far the clocks were ahead of it, short of a jump, since mostCreep is spent
 	jump       *jump         // nil unless most clocks are far from the trusted time
 	overruled  *jump         // a minority's, which the operator has called wrong
 }
@@ -260,8 +261,13 @@ func (c *Clock) follow(v vote) {
 		if b.spread > 0 {
 			shown = c.respread(v)
 		}
+		latest := shown
+		if was := b.trusted + b.held; b.held > 0 && !v.agreesWithin(c.lease) {
+			latest = max(shown, min(was, v.median(was))) // Like the trusted time, it stands until a majority says otherwise.
+		}
 		step := min(shown-b.trusted, mostCreep-b.crept)
 		b.trusted, b.crept, b.jump = b.trusted+step, max(b.crept+step, 0), nil
+		b.held = latest - b.trusted
 		return
 	}
 	told := c.peers.doubtUntil(b.trusted)

@@ -224,3 +224,21 @@ func TestATimeDaemonsOccasionalStepsAreNoJump(t *testing.T) {
 		w.run(11*time.Minute, 500*time.Millisecond)
 	}
 }
+
+// A node that starts has a fresh allowance, and deletes by the clocks' time at once.
+func TestLifetimesCountFromTheClocksWhileTheTrustedTimeIsHeldBack(t *testing.T) {
+	w := newWorld(3, time.Millisecond)
+	w.run(time.Minute, beat)
+	const ahead = 69 * time.Second
+	for skew := 6 * time.Second; skew <= ahead; skew += 9 * time.Second {
+		w.skewAll(skew)
+		w.run(time.Second, beat)
+	}
+	w.expect(t, mostCreep, ahead, time.Second)
+	w.skewAll(0)
+	w.run(time.Second, beat)
+	w.expect(t, 0, ahead, time.Second)
+	w.skewAll(ahead)
+	w.run(time.Hour, 500*time.Millisecond)
+	w.expect(t, ahead, ahead, 10*time.Millisecond)
+}

@@ -57,12 +57,14 @@ func (c *Clock) publish(v vote) {
 			r.bound = kv.Contested
 		}
 	} else {
-		r.isTrusted, r.hasSpread, r.trusted, r.latest = true, b.spread > 0, b.trusted, b.trusted
+		r.isTrusted, r.hasSpread, r.trusted = true, b.spread > 0, b.trusted
+		r.latest, r.span = b.trusted+b.held, b.held // A peer with more of its allowance left goes by the clocks.
 		r.Error = c.own - clamp(c.own, b.trusted, b.trusted+b.spread)
 		if j := b.jump; j != nil {
 			r.Jump, r.endless = j.to-b.trusted, b.needsOperator()
 			r.NeedsOperator = r.endless && j.byMajority
-			r.latest, r.span, r.doubtUntil = max(b.trusted, j.to), r.Jump.Abs(), j.until
+			r.latest, r.doubtUntil = max(r.latest, j.to), j.until
+			r.span = r.latest - min(b.trusted, j.to)
 			if r.Jump < 0 {
 				r.bound = kv.Contested
 			}

@@ -29,4 +29,4 @@ Script: `clocks_wrong_together`. **Fixed for a running cluster. The rest is an a
   would then stop expiry until somebody acts.
 - **Test.** `TestSmallStepsAheadAddUpToAJump` and `TestATimeDaemonsOccasionalStepsAreNoJump` in `internal/timeofday`. The stories with `jump` or `skew` in `internal/chain/testdata/expiry`, and `TestALongJumpAheadWaitsForTheOperator` in `test`. `test/known/clocks_wrong_together.py` shows what is left.
 - **Cost.** After a jump that was right, expiry is late by as much, and writes to keys that are due get TRYAGAIN meanwhile. An answer to an ask has two more fields, which earlier releases ignore.
-  A daemon that slews ahead by over a minute at its top rate leaves the time up to 10 s behind, with short doubts.
+  A daemon that slews ahead by over a minute at its top rate makes expiry [up to 10 s late](mirror_creep_ends_lock_early.md), with short doubts.
