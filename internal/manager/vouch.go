@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"path/filepath"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
@@ -16,7 +17,7 @@ import (
 // vouchForFolder makes the manager sure at once if the folder is as its last sure process left it.
 // It returns the folder's stamp, which is zero if there is none.
 func (m *manager) vouchForFolder() origin.Stamp {
-	stamp, err := origin.Of(m.Dir)
+	stamp, err := stampFolder(m.Dir)
 	var last *origin.Stamp
 	if err == nil {
 		last, err = origin.Recall[origin.Stamp](m.Dir)
@@ -26,6 +27,20 @@ func (m *manager) vouchForFolder() origin.Stamp {
 	}
 	m.arbiter.Unsure.Store(last == nil || *last != stamp)
 	return stamp
+}
+
+// stampFolder includes the log, since a restore may replace only the files that have changed.
+func stampFolder(dir string) (origin.Stamp, error) {
+	stamp, err := origin.Of(dir)
+	if err != nil {
+		return origin.Stamp{}, err
+	}
+	log, err := origin.OfFile(filepath.Join(dir, "raft.db"))
+	if err != nil {
+		return origin.Stamp{}, err
+	}
+	stamp.File += " " + log
+	return stamp, nil
 }
 
 // awaitVouching makes the manager sure once most managers are, or once the nodes have borne the leader's state out.

@@ -37,6 +37,17 @@ func Of(dir string) (Stamp, error) {
 	return stampOf(anchor)
 }
 
+// OfFile returns what Stamp.File would be for a file that its program writes only in place.
+func OfFile(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	stamp, err := stampOf(file)
+	return stamp.File, err
+}
+
 // Recall returns what Keep last stored in the folder, or in the one that it was copied from. It returns nil if there is none.
 func Recall[T any](dir string) (*T, error) {
 	file, err := os.ReadFile(filepath.Join(dir, recordFile))

@@ -191,7 +191,7 @@ func (c *draft) diagnoseBar() Diagnosis {
 	}
 	awaited := "more witnesses answer"
 	if len(managers) > 0 && (arbiters.Alone == 0 || len(witnesses) < arbiters.Alone) {
-		awaited = "more witnesses or every manager answers"
+		awaited = "more witnesses answer, or every manager does and is sure that its disk is current"
 	}
 	return Diagnosis{Health: Down, Problem: "most of its members have failed, and the rest cannot take over until " + awaited,
 		WaitingFor: away, Remedy: startOrDeclareLost(away)}
