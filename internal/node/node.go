@@ -112,6 +112,7 @@ type node struct {
 	slowDisk, leaving, busy atomic.Bool
 	servesNothing           atomic.Bool
 	restored                atomic.Bool  // see view.NodeReport
+	beganEmpty              bool         // likewise
 	probedAt                atomic.Int64 // when the probe of the disk began, while it is under way
 	loaded                  atomic.Bool  // its small keys
 	busyUntil               atomic.Int64 // a chain.Time
@@ -174,6 +175,8 @@ func Run(ctx context.Context, options Options) error {
 		}
 	} else if len(n.store.Chains()) > 0 {
 		return store.Unlabelled(n.Dir)
+	} else {
+		n.beganEmpty = true
 	}
 	if n.witness, err = control.OpenWitness(n.Dir); err != nil {
 		return err
@@ -247,7 +250,7 @@ func (n *node) report() view.NodeReport {
 	report := view.NodeReport{Node: n.Info, Process: uint64(n.started), Stalls: n.stalls.Load(), Leaving: n.leaving.Load(), Busy: n.busy.Load()}
 	report.Loading = !n.loaded.Load()
 	report.Scanning, report.Ended = n.scanning(), n.ended
-	report.Restored = n.restored.Load()
+	report.Restored, report.BeganEmpty = n.restored.Load(), n.beganEmpty
 	report.Cluster, _ = n.store.Identity()
 	report.Formats = format.Known.From(n.store.Format())
 	if n.cluster.Load() == nil {

@@ -46,6 +46,7 @@ type fakeNode struct {
 	process, stalls     uint64
 	loading, warm       bool
 	scanning, restored  bool
+	beganEmpty          bool
 	ended               []view.Incarnation
 	mapless             bool     // it reports, but has had no map since it started, and so has no replicas yet
 	trails, gains       view.Seq // how far behind it is as a learner, and by how much less at each step
@@ -166,7 +167,7 @@ func (c *cluster) report() {
 			continue
 		}
 		report := &view.NodeReport{Node: n.info, Process: n.process, Stalls: n.stalls, Leaving: n.leaving, Busy: n.busy, Scanning: n.scanning, Lossy: n.lossy,
-			Ended: n.ended, Restored: n.restored, Loading: n.loading, CopyTime: c.weight, Undecided: n.undecided}
+			Ended: n.ended, Restored: n.restored, BeganEmpty: n.beganEmpty, Loading: n.loading, CopyTime: c.weight, Undecided: n.undecided}
 		if report.Room = c.roomOf(n); !n.hungAt.IsZero() {
 			report.DiskStall, report.StallsInReads = c.now.Sub(n.hungAt).Truncate(time.Second), n.hungInReads
 		}

@@ -116,3 +116,36 @@ func TestI9BarsTheArbitersIfMostMembersMayRunTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestI9AnEmptyFolderAtAnotherAddressHasNotStayedPut(t *testing.T) {
+	for _, readdressed := range []bool{false, true} {
+		c := startFiveNodes(t, false)
+		for _, n := range c.nodes[1:] {
+			n.restored = true
+			n.info.Addr += "1"
+		}
+		if c.nodes[0].beganEmpty = true; readdressed {
+			c.nodes[0].info.Addr += "1"
+		}
+		c.do("restart", fiveNodes)
+		c.doTo("wipe", "a")
+		c.run(10 * time.Second)
+		if waits := len(c.state.Chains[0].Gaps) == 0; waits != readdressed {
+			t.Errorf("the empty folder has another address: %t; waiting is %t", readdressed, waits)
+		}
+	}
+}
+
+func TestC5TheTrueDiskOfAFormerMemberBoundsNoGap(t *testing.T) {
+	c := startFiveNodes(t, false)
+	c.doTo("kill", "a")
+	c.run(5 * time.Second)
+	for _, n := range c.nodes[1:] {
+		n.restored = true
+	}
+	c.do("restart", fiveNodes)
+	c.run(10 * time.Second)
+	if gaps := c.state.Chains[0].Gaps; len(gaps) != 1 || !gaps[0].FromCopies {
+		t.Errorf("the gaps are %+v", gaps)
+	}
+}

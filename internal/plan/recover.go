@@ -66,12 +66,22 @@ func (c *draft) recover() {
 		return
 	}
 	rebuilt := slices.ContainsFunc(c.members, func(m member) bool { return m.Incarnation == 0 }) // Nobody knows which disks to ask for (M5).
+	fromCopies := c.restsOnCopies(offers)
 	c.Recovering, c.Stranded, c.Learners, c.Heir = false, false, nil, ""
 	c.Stays = c.staysOf(members)
 	c.issue(0, members, fmt.Sprintf("recovered from the log of %s, which ends at %v", best.node.Name, best.log))
 	c.Chosen, c.Equals = c.View.Members[0], c.View.Members[1:equal]
 	c.noteGap(best, incomplete || rebuilt)
-	c.Gaps[len(c.Gaps)-1].FromCopies = !slices.ContainsFunc(offers, func(o offer) bool { return !o.node.heard.report.Restored })
+	c.Gaps[len(c.Gaps)-1].FromCopies = fromCopies
+}
+
+// restsOnCopies reports whether some offers are restored, and no true disk bounds what was acknowledged (C5).
+// Only a member of every view from Opened onward has had each such write.
+func (c *draft) restsOnCopies(offers []offer) bool {
+	constant := c.names(c.those(func(m *member) bool { return m.Since <= c.Opened }))
+	isRestored := func(o offer) bool { return o.node.heard.report.Restored }
+	bounds := func(o offer) bool { return !isRestored(o) && slices.Contains(constant, o.node.Name) }
+	return slices.ContainsFunc(offers, isRestored) && !slices.ContainsFunc(offers, bounds)
 }
 
 // absentFollowers returns the absent members that are back and nearly level with the best log, and whether others may yet be.

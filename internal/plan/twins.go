@@ -21,7 +21,7 @@ func movedFrom(settings view.Settings, n Node, h *heard) string {
 	}
 	switch {
 	case h == nil:
-	case h.report.Restored && h.report.Node.Addr != n.Addr: // At the same address, it has taken the first process's ports.
+	case (h.report.Restored || h.report.BeganEmpty) && h.report.Node.Addr != n.Addr: // At the same address, it has taken the first process's ports.
 		return cmp.Or(n.MovedFrom, n.Machine, n.Addr)
 	case h.report.Node.Machine != "" && h.report.Node.Machine != n.Machine:
 		return cmp.Or(n.MovedFrom, n.Machine)

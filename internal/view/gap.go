@@ -12,7 +12,7 @@ type Gap struct {
 	Slots Range `json:"slots,omitzero"`
 	// Routine says that every disk which it asked for was there, and had a log.
 	Routine bool `json:"routine,omitempty"`
-	// FromCopies says that every log which it chose from was in a restored folder, so that none bounds what was acknowledged.
+	// FromCopies says that it chose among restored folders, with no true disk that bounds what was acknowledged.
 	FromCopies bool `json:"from_copies,omitempty"`
 	// GivenUp says that the chain has since gone back to a log from before this restart. The gap then holds nothing.
 	GivenUp bool `json:"given_up,omitempty"`

@@ -24,6 +24,8 @@ type NodeReport struct {
 	Ended []Incarnation `json:"ended,omitempty"`
 	// Restored says that the node's folder is a copy, which may be old, and that the node has yet to rejoin its chains from it (C5).
 	Restored bool `json:"restored,omitempty"`
+	// BeganEmpty says that this process started on an empty folder, whose lock proves nothing of the last process (I9).
+	BeganEmpty bool `json:"began_empty,omitempty"`
 	// Busy says that the process is so short of CPU that its timers run late.
 	Busy bool `json:"busy,omitempty"`
 	// Scanning says that it has just served a page of SCAN, so that the chains' former heads are still needed.
