@@ -26,5 +26,9 @@ Managers take the strict test because a false alarm costs them little: it matter
   It also spares a folder that is restored in place, whose process has taken the first one's ports.
 - *Count every copy as restored.* A copy of a whole cluster would then wait for `picket node moved`, though its originals rightly run on. So a node with none of the same `--managers` is exempt.
 
+**Wrong guesses, which independent testing showed.** That [any true disk](bugs/mirror_stale_true_disk_excuses_copies.md) bounds a gap; that [an empty folder](bugs/mirror_one_empty_twin_forks.md) has stayed put;
+that every restore [touches the anchor](bugs/mirror_managers_put_back_in_place_fork.md); and that [every fork needs a bar](bugs/mirror_unsure_managers_fork_with_few_witnesses.md). The last is open.
+The file system says that a folder is a copy, but not of when, so [a current copy can halt a sound chain](bugs/mirror_late_copy_halts_sound_chain.md).
+
 **Measured.** With plain `cp -a`, each of the three scripts showed its bug before, and not in one run after. Each now stages what is left.
 Reboots, new mounts and other machine IDs were not run. A kernel before 6.8 reuses mount IDs, so a device that is swapped with no reboot may go unseen.

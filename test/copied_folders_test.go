@@ -2,16 +2,37 @@ package test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/durable"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// For all that such managers can tell, the four have gone on without the fifth, in a view that the copies lack.
 func TestManagersOnRestoredFoldersLetNoLoneMemberTakeOver(t *testing.T) {
 	t.Parallel()
+	expectNoTakeoverAfter(t, replaceWithCopy)
+}
+
+// rsync leaves the files that have not changed alone.
+func TestManagersWhoseLogsWerePutBackLetNoLoneMemberTakeOver(t *testing.T) {
+	t.Parallel()
+	expectNoTakeoverAfter(t, func(t *testing.T, m *cluster.Process) {
+		path := filepath.Join(m.Dir, "raft.db")
+		log, err := os.ReadFile(path)
+		must(t, err)
+		must(t, durable.ReplaceFile(path, log))
+	})
+}
+
+// For all that such managers can tell, the four have gone on without the fifth, in a view that the copies lack.
+func expectNoTakeoverAfter(t *testing.T, restoreManager func(*testing.T, *cluster.Process)) {
 	f := &forgetful{T: t, Cluster: clustertest.Start(t, cluster.Config{Nodes: 5, Settings: view.Settings{Chains: 1}})}
 	awaitWhole(t, f.Cluster)
 	f.set("old")
@@ -19,9 +40,7 @@ func TestManagersOnRestoredFoldersLetNoLoneMemberTakeOver(t *testing.T) {
 	kill(f.Managers()...)
 	kill(away...)
 	for _, m := range f.Managers() {
-		restore, err := m.SaveDisk()
-		must(t, err)
-		must(t, restore())
+		restoreManager(t, m)
 	}
 	startEach(t, f.Managers()...)
 
@@ -35,4 +54,68 @@ func TestManagersOnRestoredFoldersLetNoLoneMemberTakeOver(t *testing.T) {
 		eventually(t, func(ctx context.Context) error { return f.Admin().Lost(ctx, n.Name) })
 	}
 	f.set("new")
+}
+
+// replaceWithCopy leaves a stopped process with the same bytes in other files.
+func replaceWithCopy(t *testing.T, p *cluster.Process) {
+	restore, err := p.SaveDisk()
+	must(t, err)
+	must(t, restore())
+}
+
+func TestAWriteThatCopiesLackHaltsTheChainThoughAFormerMembersDiskIsTrue(t *testing.T) {
+	t.Parallel()
+	f := &forgetful{T: t, Cluster: clustertest.Start(t, cluster.Config{Nodes: 5, Settings: view.Settings{Chains: 1, Lease: 2 * time.Second}})}
+	awaitWhole(t, f.Cluster)
+	late, copied, former := f.Nodes()[0], f.Nodes()[1:4], f.Nodes()[4]
+	former.Kill()
+	awaitRemoval(t, f.Cluster, former)
+	f.set("old")
+	var copies []string
+	for _, n := range copied {
+		copies = append(copies, pair{forgetful: f}.copyFolder(n))
+	}
+	await(t, f.Cluster, "the four are members", func(s *control.Status) bool { return len(s.Chains[0].Members) == 4 })
+	f.set("new")
+	kill(f.Nodes()[:4]...)
+	for i, n := range copied {
+		must(t, n.Wipe())
+		must(t, os.Rename(copies[i], n.Dir))
+	}
+	startEach(t, former)
+	startEach(t, copied...)
+	eventually(t, func(ctx context.Context) error { return f.Admin().Lost(ctx, late.Name) })
+	f.expect(copied[0], "old")
+	startEach(t, late)
+	status := await(t, f.Cluster, "the chain stops", func(s *control.Status) bool { return !s.Writable() })
+	f.expectHalted(f.head(status))
+
+	// The runbook's way on, with the members' history.
+	must(t, late.Wipe())
+	startEach(t, late)
+	f.expect(copied[0], "old")
+}
+
+func TestCopiesAndAnEmptyFolderAtOtherAddressesWaitForTheOperator(t *testing.T) {
+	t.Parallel()
+	f := &forgetful{T: t, Cluster: clustertest.Start(t, cluster.Config{Nodes: 5, Settings: view.Settings{Chains: 1, Lease: 2 * time.Second}})}
+	awaitWhole(t, f.Cluster)
+	f.set("old")
+	nodes := f.Nodes()
+	kill(nodes...)
+	must(t, nodes[0].Wipe())
+	for _, n := range nodes[1:] {
+		replaceWithCopy(t, n)
+		swapAddresses(nodes[0], n)
+	}
+	startEach(t, nodes...)
+	awaitAdvice(t, f.Cluster, "`picket node moved`")
+	picket(t, f.Cluster, "node", "moved")
+	f.expect(nodes[1], "old")
+}
+
+func swapAddresses(a, b *cluster.Process) {
+	a.Argv[slices.Index(a.Argv, a.Addr)] = b.Addr
+	b.Argv[slices.Index(b.Argv, b.Addr)] = a.Addr
+	a.Addr, b.Addr = b.Addr, a.Addr
 }

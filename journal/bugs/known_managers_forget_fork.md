@@ -10,7 +10,8 @@ Scripts: `known_managers_forget_fork`. **Partly fixed.** The rest is an assumpti
   One that has been rebooted, mounted anew or restored releases no bar until most managers are sure of theirs, or half of the witnesses have reported. The script, with one member cut off, then held.
 - **Left.** Most witnesses are cut off along with the member, which the script now stages. Three members that have lost two mates and the managers are just what the managers find after an ordinary outage amid a failover,
   where writes must resume. If every manager's folder shows as a copy, they could wait for every node instead; that was not built. For snapshots of devices nothing can tell the two apart.
-  Folders that are put back within one mount, with their inodes, also pass for current.
+  It needs no witnesses if [most of the chain's members are cut off](mirror_unsure_managers_fork_with_few_witnesses.md), in a cluster of any size, since their view needs no bar.
+  A log that is [written over in place](mirror_managers_put_back_in_place_fork.md), within one mount, also passes for current.
 - **Test.** `TestManagersOnRestoredFoldersLetNoLoneMemberTakeOver` in `test`, and `TestM11ALeaderVouchesOnceHalfOfTheWitnessesHaveReported` in `internal/plan`. The simulator has no folders, so M11 has no mutant there.
   `test/known/known_managers_forget_fork.py` shows what is left. `TestNeitherOfTwoHistoriesTakesWrites` in `test`, for the reads after the alarm.
 - **Cost.** If most managers reboot while most witnesses are dead, a chain that is down to one or two members waits for a witness, or for `picket node lost`.
