@@ -25,6 +25,9 @@ func TestPackingKeepsEveryField(t *testing.T) {
 		if len(a.View.Members) == 0 {
 			a.View.Members = nil
 		}
+		if a.View.Arbiters.Equal(Arbiters{}) { // JSON tells empty lists from none.
+			a.View.Arbiters = Arbiters{}
+		}
 		if got, want := asJSON(packed.Assignment()), asJSON(a); got != want {
 			t.Fatalf("got %s, want %s", got, want)
 		}
