@@ -63,7 +63,7 @@ func replaceWithCopy(t *testing.T, p *cluster.Process) {
 	must(t, restore())
 }
 
-func TestAWriteThatCopiesLackHaltsTheChainThoughAFormerMembersDiskIsTrue(t *testing.T) {
+func TestAWriteThatCopiesLackHaltsTheChain(t *testing.T) {
 	t.Parallel()
 	f := &forgetful{T: t, Cluster: clustertest.Start(t, cluster.Config{Nodes: 5, Settings: view.Settings{Chains: 1, Lease: 2 * time.Second}})}
 	awaitWhole(t, f.Cluster)

@@ -14,4 +14,4 @@ Scripts: `mirror_late_copy_halts_sound_chain`. **Open,** as the cost of that hal
   Sparing a returning folder that is itself a copy would therefore drop an acknowledged write in the second history. Kept data outranks availability, so both halt.
 - **The way on.** Status names the node. An operator who knows that every copy was made after the crash keeps the members' history: stop that node, move its folder aside, and start it. docs/deploy.md now says so.
   With the default `restart-from`, the chain waits for the late copy and takes its write, unless the node is declared lost.
-- **Test.** `test/known/mirror_late_copy_halts_sound_chain.py`. `TestAWriteThatCopiesLackHaltsTheChainThoughAFormerMembersDiskIsTrue` in `test` takes that way on.
+- **Test.** `test/known/mirror_late_copy_halts_sound_chain.py`. `TestAWriteThatCopiesLackHaltsTheChain` in `test` takes that way on.
