@@ -173,6 +173,10 @@ keys and were never asked. And `evicted_keys` answers only for the time since a 
 | Prove every key after each move or reset | Under a writer, each sound reshard would end in `--same-source` |
 | **Ask each holder, and prove by keys only the slots that one cannot answer for** | It trusts `uptime_in_seconds`, and this command's clock |
 
+**A third tester** found the holder that was still not asked: the master that a failover had replaced (`bugs/ferry_*`). I had taken an heir's count for its
+ancestor's too. Saving an eviction when it is seen misses those between two runs, and asking the ancestor misses one that is gone, so both are done. For one that is
+gone, trusting it would follow more crashes, but an operator who fails over from a full master then turns it off. So only `noeviction` speaks for it.
+
 **Still open.**
 
 - [An idle writer that keeps its rights](bugs/movein_k14_safe_beside_idle_writer.md).
@@ -182,7 +186,7 @@ keys and were never asked. And `evicted_keys` answers only for the time since a 
 - A drained master that is shut down before the next look, or was the only one, needs `--same-source`. One that migrated some keys, and had its
   other slots taken by force while it stayed up, passes for drained.
 - Between two looks, a slot that goes to a master which loses keys, if it then comes back or that master gives up all its slots.
-- Between two looks, a policy that is changed from `noeviction` and back, with evictions and a reset.
+- Between two looks, a policy that is changed from `noeviction` and back, with evictions and a reset. Or one that is changed from it by a master that evicts, is replaced, and is gone.
 - A reply's size is an estimate from 64 members. If it is far too low, Redis may still evict; the import then fails, and deletes nothing.
 - A plain import from another Picket does not notice writes during its run.
 - On Valkey 9.1, a `BITFIELD` that fails by overflow is reported to make a key of zeros without naming it. That was not attempted.

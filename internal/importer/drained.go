@@ -34,7 +34,7 @@ func (o *origin) wasDrained(ctx context.Context, src *source, then history) bool
 		return false
 	}
 	for _, now := range src.lineage { // A replica that lacked writes may have taken its place.
-		if now.parent != "" && !slices.ContainsFunc(o.last.Lineage, now.continues) {
+		if o.mayHaveTakenOver(src, now) && !slices.ContainsFunc(o.last.Lineage, now.continues) {
 			return false
 		}
 	}

@@ -9,15 +9,18 @@ type evictions struct {
 	Since string `json:"since,omitempty"`
 	// Allowed says that its policy lets it evict.
 	Allowed bool `json:"may_evict,omitempty"`
+	// Seal and Commands are counts that any client may raise, but only a reset lowers.
+	Seal     int64 `json:"seal,omitempty"`
+	Commands int64 `json:"commands,omitempty"`
+	// Lost says that it has evicted keys since this look, or cannot show otherwise. Nothing then continues the look.
+	Lost bool `json:"lost,omitempty"`
 }
 
 // evictionsIn needs INFO's commandstats too. From Redis 7 on, those count the reset itself.
 func evictionsIn(info map[string]string) evictions {
-	e := evictions{Evicted: integer(info["evicted_keys"]), Since: info["cmdstat_config|resetstat"], Allowed: hasEvictingPolicy(info)}
-	if e.Since != "" || info["cmdstat_command|info"] == "" { // dialShard has sent that, so only an older Redis lacks it.
-		e.Since += sealIn(info).mark
-	}
-	return e
+	mark := sealIn(info).mark
+	return evictions{Evicted: integer(info["evicted_keys"]), Since: info["cmdstat_config|resetstat"], Allowed: hasEvictingPolicy(info),
+		Seal: integer(cmp.Or(parseFields(mark)["calls"], mark)), Commands: integer(info["total_commands_processed"])}
 }
 
 func hasEvictingPolicy(info map[string]string) bool {
@@ -26,7 +29,9 @@ func hasEvictingPolicy(info map[string]string) bool {
 
 // noneSince reports whether a process is known to have evicted nothing since an earlier look. The zero look is its start.
 func (now evictions) noneSince(then evictions) bool {
-	if now.Since != then.Since || now.Evicted < then.Evicted {
+	if then.Lost {
+		return false
+	} else if now.Since != then.Since || now.Seal < then.Seal || now.Commands < then.Commands || now.Evicted < then.Evicted {
 		return now.Evicted == 0 && !now.Allowed && !then.Allowed
 	}
 	return now.Evicted == then.Evicted

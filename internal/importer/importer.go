@@ -114,7 +114,7 @@ type Result struct {
 const pageKeys = 1000
 
 // Run copies every key. After an error, or if ctx ends, another Run with the same options carries on.
-func Run(ctx context.Context, o Options) (*Result, error) {
+func Run(ctx context.Context, o Options) (_ *Result, err error) {
 	o.setDefaults()
 	source, err := openCaughtUp(ctx, o.Source)
 	if err != nil {
@@ -131,10 +131,16 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		return nil, err
 	}
 	defer saved.close()
-	if earlier := saved.Read; earlier != nil && source.keys < earlier.Keys && !o.takesForSame(source, earlier.Lineage) {
+	if earlier := saved.Read; earlier != nil && source.keys < earlier.Keys && !o.takesForSame(ctx, source, earlier.Lineage) {
 		return nil, o.unproved(source, fmt.Sprintf("it has %d keys where the unfinished import found %d", source.keys, earlier.Keys))
 	}
 	saved.Read = &sourceRead{source.lineage, source.keys}
+	defer func() {
+		if errors.Is(err, errEvicted) {
+			saved.Read.Lineage.noteLoss()
+			err = errors.Join(err, saved.save())
+		}
+	}()
 
 	if err := o.checkNames(ctx, source); err != nil {
 		return nil, err

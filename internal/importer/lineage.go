@@ -22,6 +22,7 @@ import (
 // history is where one server's data comes from, and how far it has got.
 type history struct {
 	Process string `json:"process"`
+	Addr    string `json:"addr,omitempty"`
 	// Stream is its replication ID, and Offset its place there.
 	Stream string `json:"stream"`
 	Offset int64  `json:"offset"`
@@ -31,8 +32,8 @@ type history struct {
 	partedAt int64
 }
 
-func historyOf(process string, info map[string]string) history {
-	h := history{Process: process, Stream: info["master_replid"], Offset: integer(info["master_repl_offset"]), evictions: evictionsIn(info)}
+func historyOf(process, addr string, info map[string]string) history {
+	h := history{Process: process, Addr: addr, Stream: info["master_replid"], Offset: integer(info["master_repl_offset"]), evictions: evictionsIn(info)}
 	if strings.Trim(info["master_replid2"], "0") != "" {
 		h.parent, h.partedAt = info["master_replid2"], integer(info["second_repl_offset"])
 	}
@@ -48,7 +49,7 @@ func integer(text string) int64 {
 // continues reports whether only clients' writes and deadlines lie between the two.
 func (now history) continues(then history) bool {
 	if now.Process != then.Process {
-		then.evictions = evictions{}
+		then.evictions = evictions{Lost: then.Lost}
 	}
 	if !now.noneSince(then.evictions) {
 		return false
@@ -96,13 +97,13 @@ func (now lineage) continues(then lineage) bool {
 func (now lineage) id() string {
 	sum := xxhash.New()
 	for _, h := range now {
-		fmt.Fprintln(sum, h.Process, h.parent, h.Evicted, h.Since)
+		fmt.Fprintln(sum, h.Process, h.parent, h.Evicted, h.Since, h.Seal)
 	}
 	return fmt.Sprintf("%016x", sum.Sum64())
 }
 
-func (o *Options) takesForSame(src *source, earlier lineage) bool {
-	return src.lineage.continues(earlier) || o.SameSource == src.lineage.id()
+func (o *Options) takesForSame(ctx context.Context, src *source, earlier lineage) bool {
+	return o.SameSource == src.lineage.id() || src.lineage.continues(earlier) && src.ancestorsKeptAll(ctx, o.Source, earlier)
 }
 
 func (o *Options) unproved(src *source, difference string) error {
@@ -119,7 +120,7 @@ func (f *follower) prove(ctx context.Context, src *source) error {
 		return err
 	}
 	earlier := f.origin.owed(ctx, src)
-	if !src.lineage.continues(earlier) {
+	if !f.takesForSame(ctx, src, earlier) {
 		return f.proveByKeys(ctx, src, func(string) bool { return false })
 	} else if doubted := f.origin.doubtedSlots(src, earlier); len(doubted) > 0 {
 		return f.proveByKeys(ctx, src, func(key string) bool { return !doubted[view.SlotOf([]byte(key))] })

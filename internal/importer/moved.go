@@ -39,7 +39,14 @@ func (o *origin) hasKeptAll(src *source, now history, earlier lineage) bool {
 	if i := slices.IndexFunc(earlier, now.continues); i >= 0 {
 		return now.Process == earlier[i].Process
 	}
-	return now.parent == "" && now.noneSince(evictions{}) && src.holdings[now.Process].startedBy.Before(o.last.At)
+	return !o.mayHaveTakenOver(src, now) && now.noneSince(evictions{}) && src.holdings[now.Process].startedBy.Before(o.last.At)
+}
+
+// mayHaveTakenOver reports whether a new master may have been promoted in another's place since the last look.
+// It has not if the one that it left is a master still, in the same process and stream.
+func (o *origin) mayHaveTakenOver(src *source, now history) bool {
+	isParent := func(h history) bool { return h.Stream == now.parent }
+	return now.parent != "" && (!slices.ContainsFunc(o.last.Lineage, isParent) || !slices.ContainsFunc(src.lineage, isParent))
 }
 
 // slotsIn takes ranges such as "0-8191".

@@ -50,7 +50,7 @@ func TestMovedSlotsAreDoubtedUnlessEveryMasterHasKeptAll(t *testing.T) {
 	look := time.Now()
 	giver, taker := history{Process: "giver", Stream: "g"}, history{Process: "taker", Stream: "t"}
 	heir := history{Process: "heir", Stream: "h", parent: "t", partedAt: 1}
-	o := origin{last: sighting{At: look, Holdings: map[string]holding{"giver": {Slots: []string{"0-9"}}, "taker": {Slots: []string{"10-19"}}}}}
+	o := origin{last: sighting{At: look, Lineage: lineage{giver, taker}, Holdings: map[string]holding{"giver": {Slots: []string{"0-9"}}, "taker": {Slots: []string{"10-19"}}}}}
 	for name, c := range map[string]struct {
 		master  history
 		slots   string
@@ -61,6 +61,7 @@ func TestMovedSlotsAreDoubtedUnlessEveryMasterHasKeptAll(t *testing.T) {
 		"an heir, with no move":     {heir, "10-19", -time.Hour, 0},
 		"the receiver's heir":       {heir, "7-19", -time.Hour, 3},
 		"a new master":              {history{Process: "new"}, "7-9", -time.Hour, 0},
+		"the giver's old replica":   {history{Process: "new", parent: "g"}, "7-9", -time.Hour, 0},
 		"one that has restarted":    {history{Process: "new"}, "7-9", time.Hour, 3},
 		"one that has failed over":  {history{Process: "new", parent: "x"}, "7-9", -time.Hour, 3},
 		"one that may have evicted": {history{Process: "new", evictions: evictions{Since: "reset", Allowed: true}}, "7-9", -time.Hour, 3},

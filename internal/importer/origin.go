@@ -116,11 +116,11 @@ func (o *origin) accept(ctx context.Context, src *source) error {
 	return o.save()
 }
 
-// noteEvictions keeps a master that was seen to evict from passing later for one that cannot.
+// noteEvictions keeps a master that was seen to evict from passing later, after a reset or through an heir.
 func (o *origin) noteEvictions(src *source) error {
 	for i, then := range o.last.Lineage {
 		if slices.ContainsFunc(src.lineage, func(now history) bool { return now.Process == then.Process && !now.noneSince(then.evictions) }) {
-			o.last.Lineage[i].Allowed = true
+			o.last.Lineage[i].Lost = true
 			return o.save()
 		}
 	}

@@ -180,7 +180,8 @@ func openCaughtUp(ctx context.Context, options rueidis.ClientOption) (*source, e
 	var atMaster int64
 	if src.master != "" {
 		var master map[string]string
-		if master, err = src.awaitMaster(ctx, options); err == nil {
+		var addr string
+		if addr, master, err = src.awaitMaster(ctx, options); err == nil {
 			atMaster, err = src.shards[0].writesIn(ctx, master)
 		}
 		if src.close(); err == nil {
@@ -189,7 +190,7 @@ func openCaughtUp(ctx context.Context, options rueidis.ClientOption) (*source, e
 		if err != nil {
 			return nil, err
 		}
-		src.lineage = append(src.lineage, historyOf(master["run_id"], master))
+		src.lineage = append(src.lineage, historyOf(master["run_id"], addr, master))
 	}
 	own, err := src.countWrites(ctx)
 	if err != nil {
@@ -201,21 +202,22 @@ func openCaughtUp(ctx context.Context, options rueidis.ClientOption) (*source, e
 }
 
 // awaitMaster returns once a source that is a replica has all that its master had at the call. Its own word is
-// not enough, since it calls its link up for a minute after that was cut. It returns the master's INFO.
-func (src *source) awaitMaster(ctx context.Context, options rueidis.ClientOption) (master map[string]string, err error) {
+// not enough, since it calls its link up for a minute after that was cut. It returns the master's address and INFO.
+func (src *source) awaitMaster(ctx context.Context, options rueidis.ClientOption) (addr string, master map[string]string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
 	defer cancel()
-	for addr := src.master; master["role"] != "master"; addr = net.JoinHostPort(master["master_host"], master["master_port"]) {
+	for next := src.master; master["role"] != "master"; next = net.JoinHostPort(master["master_host"], master["master_port"]) {
+		addr = next
 		if master, err = askInfo(ctx, reaching(options, addr, ""), addr, catchUpPatience, "all"); err != nil {
-			return nil, fmt.Errorf("it is a replica, and its master %s must say how far it has got; give the master as --from: %w", addr, err)
+			return "", nil, fmt.Errorf("it is a replica, and its master %s must say how far it has got; give the master as --from: %w", addr, err)
 		}
 	}
 	for {
 		info, err := src.shards[0].info(context.WithoutCancel(ctx))
 		if err != nil || info["master_replid"] == master["master_replid"] && integer(info["master_repl_offset"]) >= integer(master["master_repl_offset"]) {
-			return master, err
+			return addr, master, err
 		} else if !wait.Sleep(ctx, roundPause) {
-			return nil, errUnsynced
+			return "", nil, errUnsynced
 		}
 	}
 }

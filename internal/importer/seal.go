@@ -47,7 +47,7 @@ func (o *origin) putSeals(ctx context.Context, src *source) error {
 		if err != nil {
 			return err
 		}
-		o.last.Lineage[i].Since = evictionsIn(stats).Since
+		o.last.Lineage[i].Seal = evictionsIn(stats).Seal
 	}
 	return o.save()
 }

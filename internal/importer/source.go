@@ -197,7 +197,7 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 	if s.cluster, err = s.askCluster(ctx); err != nil {
 		return err
 	}
-	src.lineage = append(src.lineage, historyOf(cmp.Or(s.cluster, s.runID), info))
+	src.lineage = append(src.lineage, historyOf(cmp.Or(s.cluster, s.runID), addr, info))
 	src.layout += fmt.Sprintln(addr, cmp.Or(s.cluster, s.runID), epoch, slots)
 	src.writes += fmt.Sprintln(info["rdb_last_save_time"], info["rdb_changes_since_last_save"])
 	if info["rdb_changes_since_last_save"] == "" { // Picket does not say, so it may have been written to.
@@ -476,7 +476,7 @@ func (s *shard) scan(ctx context.Context, requests ...[]string) ([]rueidis.Redis
 	case integer(stats["evicted_keys"]) < s.evicted:
 		err = errSourceChanged
 	default:
-		s.reached.advance(historyOf(s.runID, replication))
+		s.reached.advance(historyOf(s.runID, s.addr, replication))
 	}
 	return replies[:len(requests)], err
 }
