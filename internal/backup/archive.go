@@ -155,7 +155,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	}
 	var cuts, nextRound int64
 	var last Cut
-	own, left := ownership{s, m.ID(), m.Began}, s.findLeftovers(ctx, m)
+	own, left := &ownership{storage: s, id: m.ID(), began: m.Began}, s.findLeftovers(ctx, m)
 	err = s.eachCut(ctx, func(cut Cut) (bool, error) {
 		cuts, nextRound, last = cuts+1, cut.NextRound, cut
 		left.spare(cut)
@@ -167,9 +167,10 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 	if len(left) > 0 {
 		s.deleteLeftovers(ctx, left)
 	}
+	own.end.Store(&numberedCut{last, cuts})
 	a.Began(m)
 
-	r := &archiver{Archiving: a, own: own, cuts: cuts, last: last, follower: newFollower(c, s)}
+	r := &archiver{Archiving: a, own: own, cuts: cuts, follower: newFollower(c, s)}
 	for id, files := range m.Chains {
 		if len(files.files()) > 0 || files.Retired {
 			r.add(view.ChainID(id), &followed{ChainFiles: ChainFiles{File: File{Position: files.end()}, Retired: files.Retired}, tenure: m.tenureOf(view.ChainID(id))})
@@ -199,7 +200,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 			if errors.Is(err, errMoving) {
 				next = time.Now().Add(min(a.Every, time.Second))
 			}
-			if r.unwritten == nil && !errors.Is(err, errNoManifest) {
+			if r.unwritten == nil && !errors.Is(err, errLostFile) {
 				err = r.advance(ctx, r.readable(ctx, r.active()), nil) // The chains that work must not fall off their feeds.
 			}
 		} else if err == nil {
@@ -222,9 +223,8 @@ var errRival = errors.New("another command has added to this archive")
 type archiver struct {
 	Archiving
 	*follower
-	own  ownership
+	own  *ownership
 	cuts int64
-	last Cut
 	// unwritten is a cut whose changes are stored, while it may or may not be.
 	unwritten *Cut
 
@@ -254,21 +254,6 @@ func (r *archiver) prune(ctx context.Context) {
 	r.tailer.forget(ctx, r.ends(), r.covered)
 }
 
-// expectLastCut fails if the location has lost the end of the archive, or has another's, since no later cut could then be restored.
-func (r *archiver) expectLastCut(ctx context.Context) error {
-	if err := r.own.expect(ctx); err != nil || r.cuts == 0 {
-		return err
-	}
-	var stored Cut
-	err := r.storage.getJSON(ctx, cutName(r.cuts), &stored)
-	if gcerrors.Code(err) == gcerrors.NotFound {
-		err = fmt.Errorf("%s no longer has %s%s", r.storage.location, cutName(r.cuts), lostFileCure)
-	} else if err == nil && !stored.equal(r.last) {
-		err = errRival
-	}
-	return err
-}
-
 func (r *archiver) ends() []view.Position {
 	ends := make([]view.Position, r.idsFollowed())
 	for id, files := range r.chains {
@@ -281,7 +266,7 @@ func (r *archiver) ends() []view.Position {
 const attemptsPerCut = 4
 
 func (r *archiver) addCut(ctx context.Context) error {
-	if err := r.expectLastCut(ctx); err != nil {
+	if err := r.own.expect(ctx); err != nil {
 		return err
 	} else if r.unwritten != nil {
 		return r.write(ctx)
@@ -327,7 +312,8 @@ func (r *archiver) write(ctx context.Context) error {
 	if err := r.storage.count(ctx, "", r.cuts, r.cuts+1); err != nil {
 		return err
 	}
-	r.cuts, r.last, r.unwritten = r.cuts+1, cut, nil
+	r.cuts, r.unwritten = r.cuts+1, nil
+	r.own.end.Store(&numberedCut{cut, r.cuts})
 	r.Added(cut)
 	return nil
 }

@@ -89,3 +89,19 @@ func (s *storage) deleteLeftovers(ctx context.Context, left leftovers) {
 	})
 	s.Delete(ctx, unfinishedName) // It has no data, and nor has a note.
 }
+
+// deleteUnfinishedRounds deletes what a killed archive was writing to a folder. One that is still running only tries again.
+func (s *storage) deleteUnfinishedRounds(ctx context.Context) {
+	if !s.folder {
+		return
+	}
+	names, err := s.names(ctx, recentFolder)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".tmp") {
+			err = errors.Join(err, s.Delete(ctx, name))
+		}
+	}
+	if err != nil {
+		slog.Warn("cannot delete an earlier archive's unfinished round", "error", err)
+	}
+}

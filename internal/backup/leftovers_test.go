@@ -19,7 +19,7 @@ func TestAnArchiveDeletesWhatAKilledBackupHasLeft(t *testing.T) {
 	stopAfterOneChain(ctx, s, dir)
 	m, err := backup.Take(ctx, s.options(), dir)
 	must(t, err)
-	stays := map[string]bool{"unfinished": false, "chain-00000.snapshot.7": false, "changes/00000/0-1.7": false,
+	stays := map[string]bool{"unfinished": false, "recent/000000000001.17f.tmp": false, "chain-00000.snapshot.7": false, "changes/00000/0-1.7": false,
 		fmt.Sprint("chain-00000.snapshot.", m.Finished.UnixMilli()+1): true, "changes/00000/900000-900001": true}
 	for range 2 { // The second time, the archive has cuts.
 		for name := range stays {

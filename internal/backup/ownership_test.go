@@ -1,12 +1,14 @@
 package backup_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
@@ -26,4 +28,30 @@ func TestAnArchiveAddsNothingToAnotherInItsPlace(t *testing.T) {
 			replace()
 		}})
 	expectError(t, err, "another backup has taken this one's place")
+}
+
+func TestAnArchiveAddsNothingToAnEarlierCopyOfItself(t *testing.T) {
+	s, dir := start(t, cluster.Config{}), t.TempDir()
+	ctx, stop := context.WithCancel(clustertest.Context(t))
+	defer stop()
+	stored := func() int {
+		rounds, _ := filepath.Glob(filepath.Join(dir, "recent", "*[0-9]"))
+		changes, _ := filepath.Glob(filepath.Join(dir, "changes", "*", "*"))
+		return len(rounds) + len(changes)
+	}
+	var before, missed int
+	must(t, backup.Archive(ctx, s.options(), dir, backup.Archiving{Every: 50 * time.Millisecond, RecentEvery: 10 * time.Millisecond, Began: func(*backup.Manifest) {},
+		Added: func(backup.Cut) {
+			must(t, os.RemoveAll(filepath.Join(dir, "cuts")))
+			before = stored()
+		},
+		Missed: func(error) {
+			s.commit(client.NewTxn().IncrBy(s.on(0, 0, "coins"), 1))
+			if missed++; missed == 20 {
+				stop()
+			}
+		}}))
+	if added := stored() - before; added > 1 { // One round may have been on its way.
+		t.Errorf("it has stored %d more files", added)
+	}
 }

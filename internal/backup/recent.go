@@ -143,7 +143,7 @@ func (s *source) checkRecent(ctx context.Context) error {
 type tailer struct {
 	*cluster
 	storage *storage
-	own     ownership
+	own     *ownership
 	// undeleted has the rounds up to noted that may still be stored. Listing them for each pruning could take all of its time.
 	undeleted []int64
 	noted     int64
@@ -164,10 +164,11 @@ type tailer struct {
 	probing sync.WaitGroup
 }
 
-func newTailer(ctx context.Context, c *cluster, own ownership, cut []view.Position, nextRound int64) (*tailer, error) {
+func newTailer(ctx context.Context, c *cluster, own *ownership, cut []view.Position, nextRound int64) (*tailer, error) {
 	s := own.storage
 	t := &tailer{cluster: c, storage: s, own: own, moved: wait.NewSignal(), at: slices.Clone(cut), failures: make([]int, len(cut))}
 	t.lastCut.Store(&cut)
+	s.deleteUnfinishedRounds(ctx)
 	earlier, err := s.rounds(ctx)
 	if err == nil {
 		t.counted, err = s.counted(ctx, roundsCount)

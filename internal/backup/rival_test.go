@@ -56,7 +56,7 @@ func TestARivalsCutOfTheSameMillisecondIsNotOurs(t *testing.T) {
 	at := time.Now().UTC().Truncate(time.Millisecond)
 	write := func(end view.Seq) error {
 		cut := Cut{At: at, Changes: map[view.ChainID][]File{0: {{Position: view.Position{Seq: end}}}}}
-		r := archiver{Archiving: Archiving{Added: func(Cut) {}}, follower: &follower{storage: s}, unwritten: &cut}
+		r := archiver{own: new(ownership), Archiving: Archiving{Added: func(Cut) {}}, follower: &follower{storage: s}, unwritten: &cut}
 		return r.write(t.Context())
 	}
 	if err := errors.Join(write(1), write(1)); err != nil {

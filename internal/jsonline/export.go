@@ -17,6 +17,8 @@ const (
 type Writer struct {
 	Out   io.Writer
 	lines int64
+	// first waits for its mark, without which it would pass for a whole export.
+	first []byte
 }
 
 // Write adds a command. Its line is ended by the next call, which knows whether it was the last.
@@ -25,13 +27,14 @@ func (w *Writer) Write(words []Word) error {
 	if err != nil {
 		return err
 	}
-	var before []byte
-	if w.lines == 1 {
-		before = []byte(openingMark + "\n")
-	} else if w.lines > 1 {
-		before = []byte("\n")
+	before := []byte("\n")
+	switch w.lines++; w.lines {
+	case 1:
+		w.first = line
+		return nil
+	case 2:
+		before, w.first = append(w.first, openingMark+"\n"...), nil
 	}
-	w.lines++
 	_, err = w.Out.Write(append(before, line...))
 	return err
 }
@@ -39,7 +42,7 @@ func (w *Writer) Write(words []Word) error {
 // Finish says that the export is whole.
 func (w *Writer) Finish() (err error) {
 	if w.lines == 1 {
-		_, err = io.WriteString(w.Out, "\n")
+		_, err = w.Out.Write(append(w.first, '\n'))
 	} else if w.lines > 1 {
 		_, err = io.WriteString(w.Out, closingMark+"\n")
 	}
