@@ -87,6 +87,8 @@ func (d *download) Read(b []byte) (int, error) {
 		}
 		if err == nil || err == io.EOF || d.storage.folder {
 			return n, err
+		} else if d.offset == d.size { // Nothing is left to ask for, and the file's own checksum judges it.
+			return n, io.EOF
 		}
 		d.broken = err
 		if n > 0 {
