@@ -83,3 +83,14 @@ func TestTheSlowLogBlamesOnlyTheSlowRequest(t *testing.T) {
 		as("root").send("SLOWLOG LEN", "SLOWLOG RESET", "SLOWLOG LEN").want(":1", "+OK", ":0")
 	})
 }
+
+func TestTheSlowLogCutsALongArgument(t *testing.T) {
+	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
+		root := as("root")
+		c.chains[0].hold()
+		root.send("SET b " + strings.Repeat("v", 130))
+		time.Sleep(200 * time.Millisecond)
+		c.chains[0].commit()
+		wantText(t, root.want("+OK").send("SLOWLOG GET").reply(), " :200000 *3 $3 SET $1 b ", "v... (2 more bytes)")
+	})
+}
