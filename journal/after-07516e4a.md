@@ -4,7 +4,9 @@ Independent testing of `07516e4a` left 148 failing cases. This page records what
 what the fixes cost, and what nobody has tried. Each bug has [its own file](bugs), and the README lists the open ones.
 All testers and fixers were models. Most causes come from reading the code.
 
-## 9 January 2027
+## Up to `0675b329`
+
+Written on 9 January 2027. [The next part](#after-0675b329) says what became of the untried fixes and leads.
 
 ### No new format
 
@@ -87,3 +89,70 @@ The costs in availability are in the changelog, and in each bug's file.
   archive's clock steps back. Restore and export of a backup of no one instant exit with 0. An old archive's `recent/` may cross a split.
 - **Import.** An empty file, or an export that has lost its beginning, loads with exit code 0. An old RDB that differs only by deleted
   keys brings those back. Replicas of replicas, `FAILOVER TAKEOVER` and renamed commands were not tried by a tester.
+
+## After `0675b329`
+
+Written later that day.
+
+### CI refused `0675b329`
+
+It had passed all 533 jobs once, and failed two on a machine whose hypervisor took more of its cores. One was the product's fault
+([writes resumed late](bugs/drill_moment_resumes_late.md)), and one a test's ([a mutant escaped](bugs/drill_mutant_escapes_on_busy_cores.md)).
+Both repeat on four crowded cores. One pass on quiet cores had proved little.
+
+### Still no new format
+
+Three open bugs now wait for a level that keeps `07516e4a` out: [a horizon for each range of slots](bugs/recover_merge_expires_fresh_ids.md),
+[rolled-back managers](bugs/dusk_rolled_back_managers_keep_gone_rival.md), and perhaps [the wait for witnesses](bugs/known_arbiters_away.md).
+For the first we tried two encodings that the release would ignore, and found a way to pay twice beside it. The level was put off so as not to risk a second refusal of all the other fixes.
+
+### Testers
+
+Nine new testers found 50 bugs. The first three took the fixes that had been left untried, and the others each a group of new ones.
+
+| Part | Found | Caused by fixes | The worst |
+|---|--:|--:|---|
+| Rebuilds and clocks (`maps_`) | 8 | 5 | Clocks 3 s apart at a start let a later jump delete every rental |
+| Import and archive (`crate_`) | 8 | 4 | Keys that a new master had evicted were deleted in Picket |
+| Clients (`tally_`) | 5 | 3 | An `EXEC` over a new limit was half applied |
+| Restores (`relic_`) | 4 | 4 | A paid seller was listed as unpaid |
+| Import and scripts again (`ferry_`) | 6 | 3 | A failover hid the old master's evictions |
+| Copied folders (`mirror_`) | 6 | 2 | Counting small steps of the clocks ended a lock early |
+| Moves and rebuilds (`shift_`) | 3 | 2 | Old nodes dropped a chain whose ID had been passed over |
+| Failure detection (`pulse_`) | 3 | 1 | A full network had sound members removed |
+| Clocks again, and erasing (`trace_`) | 7 | 3 | Scripts got the time of the wrong half of the clocks |
+
+The clocks, the import and rebuilds have now each given new bugs to three testers in a row.
+
+**The record,** of `86546d56`, with a checker that caught 19 of 19 kinds of planted fault:
+
+| Faults | Requests | Verdict |
+|---|--:|---|
+| Cuts, kills, disks and moves, beside the feed, a backup and an archive | 223,064 | Held |
+| Wrong clocks on up to two machines of seven, with moves and users | 165,159 | **Failed,** twice over. A second tester agreed that [the checker was wrong](changed-checks.md#with-the-fixes-after-07516e4a) |
+| A roll from `07516e4a` and partly back, and then cuts | 239,452 | Held |
+| Power cuts, damage, disks, a rebuild and moves | 129,742 | Held |
+| The managers' outages with silent members, and users | 172,169 | Held |
+
+It had no restores, imports, stock clients, restricted users, regions, TLS or full disks.
+
+### What the fixes cost
+
+By the same command as above, at `dd83a1d4`, in three runs each. No request failed, and every ledger was correct.
+
+| Build | Operations for each CPU second | Median | Seconds that its cores waited for the host |
+|---|---|---|---|
+| `07516e4a` | 51,232, 54,891, 56,230 | 54,891 | 23, 17, 1 |
+| `dd83a1d4` | 41,358, 54,818, 56,970 | 54,818 | 122, 6, 1 |
+
+The first run of each missed the latency limits, on a busy host. Not timed: a sale with further payees, whose delivery logs its request once more;
+writes during a move, which the source now filters as it applies them; and an export's encrypted scratch files.
+
+### Leads that nobody has tried
+
+- **Moves and rebuilds.** A move that waits at a lost span of a table may never end. A node that holds only reused IDs may raise no alarm. The model test of rebuilds has only one line of managers.
+- **Managers.** If each misses a different head, their counts tie, and the lead may never move. Both followers' disks may be full.
+- **Folders.** `FromCopies` across a rebuild, a move or an old leader. Real reboots and mounts. The shipped unit may make every restart of a manager unsure. A second power cut that is staggered.
+- **Clocks.** Halves that are over 10 s apart at a start, and then jump together. A machine with no replica may be a silent voter. A cluster of two releases with a spread.
+- **Restores.** Different chains lost one after another. A sale whose home slot was gained after the cut. The old release's feed beside the new notes of sales.
+- **Scripts.** 15 of 9,600 whole powers differ from Valkey's, and nobody has found out which is right.

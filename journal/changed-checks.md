@@ -227,7 +227,7 @@ Each reader had written none of what they judged.
 
 ## With the fixes after 07516e4a
 
-Each was judged by a tester who had not written it. No fault test's limit, timing, workload or seed changed.
+Each was judged by a tester who had not written it. The first table changes no fault test's limit, timing, workload or seed.
 
 | Check | Verdict |
 |---|---|
@@ -244,3 +244,26 @@ Each was judged by a tester who had not written it. No fault test's limit, timin
 | The simulator's `noteIssued` and `checkTakeover`, which met a chain's last view for the first time | Found looser twice. They now fail unless that view has no members, its chain has retired, and its feed has run out, as the second reader asked. A mutant guards the last |
 | The simulator's `checkMovesEnd` | Found looser, and then as strict: it excuses a split that was called off only after the story's new rebuild |
 | `test/known/run` | Stricter: a missing program or module fails it. A script whose staging times out still does not |
+
+After `0675b329`, three fault tests were judged wrong, and changed:
+
+| Check | Why | Verdict |
+|---|---|---|
+| The drill's mutant `L6 release` runs with a lease of 4 s, and must show the stale value | [It escaped on busy cores](bugs/drill_mutant_escapes_on_busy_cores.md) | As strict, by reading |
+| In the simulator's story of three regions, a disk gives 24 entries for each read, and not 8 | At 240 ms a trip, 8 were no more than the clients write, so seeds 493 and 12747 never mended. A real disk fills a message | Accepted. Both seeds fail at 8 with the new rule M10 switched off too |
+| A tester's own checker allows 20 ms between different chains' times, in runs with wrong clocks | It failed such a run by ordering two chains' entries by their times, which nothing promises | The failure was the checker's. With the allowance it is slightly less strict, so runs with right clocks have none |
+
+The other changes after that commit:
+
+| Check | Verdict |
+|---|---|
+| The drill's mutant `V3` also stops nodes from fetching maps, which now bring views too | As strict, by reading. The drill may miss a break of the first way alone |
+| `noteIssued`, read a third time | Slightly looser, since it excused a recovering chain. That excuse is gone |
+| `limits_test`, `bootForMoves`, `sim.go` and `damage.go` | As strict |
+| `checkHalted`, and a trap on a view with no members | Stricter, and as strict |
+| The simulator's new story of setbacks | Looser than it needed to be. It now has the tester's own stricter checks |
+| `TestARestoreFinishesASaleWhoseVerdictOnlyAPayeeHas`, for a test that expected the bug's warning | Stricter |
+| `TestAFailingStorageIsNoReasonToGiveUpCuts`, `TestACheckSaysThatAnErasedPlayerCannotBeRestored` and `TestLinesAreReadHoweverTheyWereSaved` | As strict |
+| `TestTheSlowLogBlamesOnlyTheSlowRequest` | Looser: it no longer checked the cut of a long argument. `TestTheSlowLogCutsALongArgument` does, as the tester asked |
+| The scripts of the managers' fork, of twins and of the returning disk stage only what is left of each | Sound for that |
+| `FuzzScripts` and `TestARecordThatGrewUnreadIsReadWholeAndThenBecomesRows` | Put back to 10 rounds and 200 KiB. They had been cut to 4 and 70 without a word, and pass at the full size. Nobody else read this |
