@@ -136,6 +136,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [ordinary-trouble](ordinary-trouble.md): a storage service's errors, probes, and what operators type and save
 - [backup](backup.md): a cut across all chains with no clock, the archive, and restoring one chain or player
 - [restore-cases](restore-cases.md): the rare cases and mechanisms of backups and restores
+- [feed-order](feed-order.md): ordering feeds whose hand-overs are gone
 - [restore-evidence](restore-evidence.md): what a lost chain's restore goes by
 - [export](export.md): a backup as JSON lines, with exact totals
 - [import](import.md): moving in from Redis by scanning, not by replication
