@@ -31,6 +31,9 @@ A probe is a `PairAsk` for a promise of no length, with an entry as ballast. Any
 Only a chain that has stood still for half a lease sends any. An idle cluster sends none, and nor does a busy one that commits at all.
 The wait counts only beats in which the mate was heard, or a node that was paused would be held out after its return.
 
+At first a probe went on the entries' connection, to test the very way that they take. That was a wrong guess: it waited behind them, so [a full network counted as a jam](bugs/pulse_queue_counts_as_jam.md).
+It now has a connection of its own, to the same port. Putting it at the front of the queue was rejected by reasoning: it would still wait for the socket's buffer, and for a frame of up to 32 MiB.
+
 ## What the simulator showed
 
 - The first story of a slow region failed in 19 of 150 seeds. Its model charged each decision of the managers three of the *longest* round trips, 4.8 s, though they commit without the slow region.
@@ -41,5 +44,6 @@ The wait counts only beats in which the mate was heard, or a node that was pause
 
 ## Left open
 
+- A link gives a whole batch 3 s, however well it flows, and then drops the rest. So a network that is overloaded enough commits nothing until the load falls, as in `07516e4a`.
 - A node forgets its jammed links when it restarts. If only its own packets are lost, it can rejoin, and stop its chains for a few seconds once more.
 - If every link loses large packets, no group of members is sound, and M2 shrinks a stalled chain as it would if they were all cut.

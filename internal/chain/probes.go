@@ -10,7 +10,7 @@ import (
 )
 
 // Asks and grants are small, and have a connection of their own, so a mate can answer them all while no entry reaches it.
-// A member whose chain has stopped committing therefore sends each mate a probe, the way that entries go (M10).
+// A member whose chain has stopped committing therefore sends each mate a probe, which needs packets as large as entries do (M10).
 
 const (
 	// probeAfter beats with entries waiting and none committed, a member has its links probed.
@@ -28,7 +28,7 @@ var ballast = func() []kv.Entry {
 	return []kv.Entry{{Position: view.Position{Seq: 1}, Effects: effects}}
 }()
 
-// IsProbe reports whether the message must travel with the entries. A probe is a PairAsk for a promise of no length.
+// IsProbe reports whether the message is a probe, which is a PairAsk for a promise of no length.
 func (m *Message) IsProbe() bool { return m.Kind == PairAsk && m.Lease == 0 }
 
 // stall counts the beats for which a member's commit point has stood still below the end of its log.

@@ -75,11 +75,12 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 func (m *Mesh) SetFormat(level format.Level) { m.packed.Store(level >= format.Nine) }
 
 // links are those to one node. Lease messages have their own: behind a long
-// queue of entries they would make a busy node seem dead (M2).
-type links struct{ leases, rest *link }
+// queue of entries they would make a busy node seem dead (M2). So do probes, or that queue
+// would pass for a jam (M10). Theirs is connected only after a chain has stood still.
+type links struct{ leases, probes, rest *link }
 
 func isLease(m *chain.Message) bool {
-	return m.Kind == chain.Ask || m.Kind == chain.Grant || m.IsForPair() && !m.IsProbe()
+	return m.Kind == chain.Ask || m.Kind == chain.Grant || m.IsForPair()
 }
 
 // Send queues a message until the next Flush. It never blocks.
@@ -88,9 +89,12 @@ func (m *Mesh) Send(node string, message *chain.Message) {
 	if !ok {
 		to = m.addPeer(node)
 	}
-	if isLease(message) {
+	switch {
+	case message.IsProbe():
+		to.probes.enqueue(message)
+	case isLease(message):
 		to.leases.enqueue(message)
-	} else {
+	default:
 		to.rest.enqueue(message)
 	}
 }
@@ -100,7 +104,7 @@ func (m *Mesh) addPeer(node string) links {
 	defer m.adding.Unlock()
 	peers := maps.Clone(*m.peers.Load())
 	if _, ok := peers[node]; !ok {
-		peers[node] = links{newLink(m, node), newLink(m, node)}
+		peers[node] = links{newLink(m, node), newLink(m, node), newLink(m, node)}
 		m.peers.Store(&peers)
 	}
 	return peers[node]
