@@ -17,6 +17,9 @@ import (
 // at 4,000 a second, whatever the cluster's size.
 const coalescePerNode = 250 * time.Microsecond
 
+// reportWithin is how long a leader counts a node that opens streams and gets no report through. It is ample for a busy one.
+const reportWithin = 8 * time.Second
+
 // HubOptions connect a Hub to its manager.
 type HubOptions struct {
 	// OnReport is called when a report has changed. It must not block.
@@ -42,7 +45,8 @@ type Hub struct {
 	updates            map[updateKind][]byte // encoded messages
 	subscribers        map[string]*subscriber
 	heard              map[string]Heard
-	askedAt            time.Time // of the last nearbyQuestion
+	owesReport         map[string]time.Time // since when, for each node that has opened a stream in this term and not reported since
+	askedAt            time.Time            // of the last nearbyQuestion
 	flushDue           bool
 	doubting, introDue bool
 }
@@ -71,7 +75,7 @@ type Heard struct {
 // NewHub returns a hub that has no map and does not lead.
 func NewHub(options HubOptions) *Hub {
 	return &Hub{options: options, intro: intro{Process: rand.Uint64(), Blank: true, Patches: true, Knows: format.Known.Newest, Peers: options.Peers, Region: options.Region},
-		updates: map[updateKind][]byte{}, subscribers: map[string]*subscriber{}, heard: map[string]Heard{}}
+		updates: map[updateKind][]byte{}, subscribers: map[string]*subscriber{}, heard: map[string]Heard{}, owesReport: map[string]time.Time{}}
 }
 
 // Lead tells the nodes that this manager leads in the term, or with 0 that it does not.
@@ -79,6 +83,7 @@ func (h *Hub) Lead(term uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.term = term
+	clear(h.owesReport)
 	clear(h.updates)
 	for _, sub := range h.subscribers {
 		sub.due.Wake()
@@ -184,10 +189,17 @@ func (h *Hub) Heard() []Heard {
 }
 
 // Connected counts the nodes that have a stream open. Each keeps one to every manager, leading or not.
+// A leader leaves out those whose reports do not arrive, since a stream opens even on a link that loses all large packets.
 func (h *Hub) Connected() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return len(h.subscribers)
+	count := 0
+	for name := range h.subscribers {
+		if since, owes := h.owesReport[name]; !owes || time.Since(since) < reportWithin {
+			count++
+		}
+	}
+	return count
 }
 
 // Locate returns the address that a node gave when it opened its stream, or "" if it has none open.

@@ -113,6 +113,9 @@ func (h *Hub) tryAdmit(sub *subscriber, arrived time.Time) (bool, error) {
 		old.stream.Close()
 	}
 	h.subscribers[sub.Node.Name] = sub
+	if _, owes := h.owesReport[sub.Node.Name]; !owes && h.term != 0 {
+		h.owesReport[sub.Node.Name] = time.Now()
+	}
 	sub.due.Wake()
 	return true, nil
 }
@@ -171,6 +174,7 @@ func (h *Hub) receive(sub *subscriber, message fromNode) error {
 	heard := h.heard[name]
 	if report != nil {
 		heard.Report = report
+		delete(h.owesReport, name)
 		defer h.options.OnReport()
 	}
 	if !message.Watch || heard.Report == nil {

@@ -1,0 +1,37 @@
+package control
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+func TestALeaderCountsOnlyNodesWhoseReportsArrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := NewHub(HubOptions{OnReport: func() {}})
+		sub := &subscriber{due: wait.NewSignal()}
+		sub.Node.Name = "n1"
+		expectAfterRedials := func(redials, want int, what string) {
+			for range redials {
+				time.Sleep(silenceLimit)
+				hub.remove(sub)
+				if ok, err := hub.tryAdmit(sub, time.Now()); !ok {
+					t.Fatal(err)
+				}
+			}
+			if got := hub.Connected(); got != want {
+				t.Errorf("%s counts %d nodes", what, got)
+			}
+		}
+		expectAfterRedials(10, 1, "a follower, which is sent no reports,")
+		hub.Lead(1)
+		expectAfterRedials(3, 1, "a leader with a slow node")
+		expectAfterRedials(3, 0, "a leader that gets no report")
+		if err := hub.receive(sub, fromNode{Report: []byte("{}"), Watch: true}); err != nil {
+			t.Fatal(err)
+		}
+		expectAfterRedials(0, 1, "a leader that has had one")
+	})
+}
