@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"os"
 
 	"github.com/tallow-arcade/picket/internal/manager"
 	"github.com/tallow-arcade/picket/internal/transport"
@@ -41,5 +42,8 @@ func (c *ManagerCommand) RunOn(ctx context.Context, plain transport.Network) (er
 	logger := slog.With("manager", c.Name)
 	go hangups.reload(network, nil, logger)
 	return manager.Run(ctx, manager.Options{Name: c.Name, Dir: c.Dir, Listen: c.Listen.String(), Peers: c.Peers, Region: c.Region,
-		Network: network, Logger: logger})
+		Network: network, Logger: logger, Crash: func(err error) {
+			processLog.lastWords().Error("this manager stops", "manager", c.Name, "error", err)
+			os.Exit(1)
+		}})
 }

@@ -80,10 +80,6 @@ func openFolder(dir string, roster *roster, logger *slog.Logger) (_ *folder, err
 	if f.log, err = openSummedLog(filepath.Join(dir, "raft.db")); err != nil {
 		return nil, f.damaged(err)
 	}
-	f.log.onBadPage = func(err error) {
-		logger.Error("this manager stops", "error", f.damaged(err))
-		os.Exit(1)
-	}
 	return f, nil
 }
 

@@ -44,6 +44,8 @@ type Options struct {
 	Peers   map[string]string
 	Network transport.Network
 	Logger  *slog.Logger
+	// Crash, if set, ends the process when the folder turns out to be damaged while the manager runs.
+	Crash func(error)
 
 	beforeWrite func()                // lets tests hang the disk
 	isFull      func(dir string) bool // and fill it
@@ -97,6 +99,9 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer folder.close()
+	if options.Crash != nil {
+		folder.log.onBadPage = func(err error) { options.Crash(folder.damaged(err)) }
+	}
 	var listeners [view.ManagerAdminPort + 1]net.Listener
 	for port, access := range [len(listeners)]transport.Access{
 		view.ControlPort: transport.Admins, view.RaftPort: transport.ServersOnly, view.ManagerAdminPort: transport.Anyone,
