@@ -99,3 +99,13 @@ func TestAHeadThatReachesNoManagerLearnsNewAddresses(t *testing.T) {
 	}
 	p.expectAGiftToArrive(t)
 }
+
+//ci:long
+func TestATransferGoesRoundCutLinksToAWholeChain(t *testing.T) {
+	t.Parallel()
+	p := startApartPlayers(t)
+	for _, node := range p.away {
+		p.cut(p.home[0], view.PeerPort.At(node.Addr))
+	}
+	p.expectAGiftToArrive(t)
+}

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"io"
+	"maps"
 	"net"
+	"slices"
 
 	"github.com/tallow-arcade/picket/internal/peer"
 	"github.com/tallow-arcade/picket/internal/server/forward"
@@ -23,6 +25,11 @@ func (n *node) DialRelayed(ctx context.Context, via, node string) (net.Conn, err
 		return nil, err
 	}
 	return conn, nil
+}
+
+// Relays returns all the other nodes.
+func (n *node) Relays() []string {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(n.cluster.Load().latest.Load().Nodes)), func(name string) bool { return name == n.Info.Name })
 }
 
 // serveRelay is the other side of DialRelayed. It passes bytes until either end hangs up, and leaves every failure to the caller.

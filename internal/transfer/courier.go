@@ -38,6 +38,7 @@ type Courier struct {
 	node    *backend.Node
 	links   *forward.Links
 	send    func(context.Context, view.ChainID, [][]byte) (reply []byte, _ error)
+	detour  func(context.Context, view.ChainID, [][]byte) (reply []byte, _ error)
 	logger  *slog.Logger
 	callers callers
 	wanted  wanted
@@ -76,8 +77,9 @@ func NewCourier(name string, node backend.Backend, logger *slog.Logger) *Courier
 	n := &backend.Node{Backend: node, Name: name, Started: time.Now()}
 	links := forward.NewLinks(n, logger)
 	links.Relayer, _ = node.(forward.Relayer)
+	router := forward.Router{Links: links, View: n.View}
 	return &Courier{
-		node: n, links: links, send: forward.Router{Links: links, View: n.View}.Write, logger: logger,
+		node: n, links: links, send: router.Write, detour: router.WriteRelayed, logger: logger,
 		wake: wait.NewSignal(), due: map[view.ChainID]bool{}, stirred: map[view.ChainID]bool{}, outboxes: map[view.ChainID]*outbox{},
 	}
 }
@@ -224,9 +226,11 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 	var held time.Duration    // how long it has waited for a refund, which is not while the other chain gives no answer (T3)
 	var queued command.Serial // the newest transfer when that began
 	patient := true
+	var way route
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		tried := time.Now()
-		err := c.try(o, d, patient)
+		err := c.try(o, d, patient, way)
+		way.note(tried, err)
 		if isSealed(err) {
 			err = c.awaitUnsealing(id, o, d)
 		}
@@ -277,7 +281,7 @@ func (o *outbox) isSettled(d Delivery) (bool, error) {
 	return !unsettled, err
 }
 
-func (c *Courier) try(o *outbox, d Delivery, patient bool) error {
+func (c *Courier) try(o *outbox, d Delivery, patient bool, way route) error {
 	// The other chain may have forgotten a settled transfer, or been restored to before it, and would then run it afresh (T2).
 	if settled, err := o.isSettled(d); settled || err != nil {
 		return err
@@ -288,7 +292,11 @@ func (c *Courier) try(o *outbox, d Delivery, patient bool) error {
 		words = command.Patient(words)
 	}
 	o.mu.Unlock()
-	reply, err := c.send(o.ctx, c.chainOf(d.Parcel.Away()), words)
+	send := c.send
+	if way.isDetour() {
+		send = c.detour
+	}
+	reply, err := send(o.ctx, c.chainOf(d.Parcel.Away()), words)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ func (c *Courier) awaitUnsealing(id view.ChainID, o *outbox, d Delivery) error {
 		case <-o.ctx.Done():
 			return o.ctx.Err()
 		}
-		err := c.try(o, d, true)
+		err := c.try(o, d, true, route{})
 		again := err != nil && err != command.ErrInEscrow && wait.Sleep(o.ctx, longestPause)
 		<-o.sealedTurns
 		if !again {

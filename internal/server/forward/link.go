@@ -74,6 +74,8 @@ type Cluster interface {
 // Relayer reaches a node by way of another.
 type Relayer interface {
 	DialRelayed(ctx context.Context, via, node string) (net.Conn, error)
+	// Relays returns the nodes that may be asked.
+	Relays() []string
 }
 
 // Key says which requests share a link. Reads stay apart from
