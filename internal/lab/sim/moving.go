@@ -197,7 +197,7 @@ func (m *moves) checkMovesEnd() {
 	}
 	for _, c := range m.counters {
 		for _, o := range m.chains {
-			calledOff := m.setbacks.begun && m.manager.state.Chains[o.id].Gone // Its rows go with its copies (C9).
+			calledOff := m.setbacks.begun && m.manager.state.Chains[o.id].Gone && m.tenureOf(o.id).Unborn // Its rows go with its copies (C9).
 			if !calledOff && !m.tenureOf(o.id).Slots.Has(c.get.Slot()) && c.countIn(o.state) > 0 {
 				m.fail(MovesEnd, "chain %d still has %s", o.id, c.key)
 			}

@@ -32,7 +32,7 @@ func (w *world) movingWithSetbacks() {
 	m.setbacks.begun, w.nemesis.over = true, true
 	m.keepWorking()
 	if !w.runUntil(resumeWithin, m.isSettled) {
-		return
+		m.fail(MovesEnd, "never settled")
 	}
 	chains := m.manager.state.Settings.Chains
 	m.checkWaitAtDamage(chains + 1)
@@ -50,9 +50,12 @@ func (w *world) movingWithSetbacks() {
 	m.checkMovesEnd()
 
 	w.nemesis.over = false
+	m.keepGiving()
 	m.keepChangingMind(chains)
 	w.injectFaults(faults)
 	w.endFaults()
+	m.checkMovesEnd()
+	m.checkGifts()
 	m.checkMovesEnd()
 }
 
