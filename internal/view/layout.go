@@ -124,6 +124,10 @@ type Holding struct {
 	Gone bool `json:"gone,omitempty"`
 }
 
+// MayBeMissed reports whether the chain has gone with no move on record, as an ID has that a split passed over.
+// A rebuild may have missed such a chain, and the next may bring it back (M5).
+func (h Holding) MayBeMissed() bool { return h.Gone && h.Slots == nil && h.Epoch == 0 }
+
 // Range returns the chain's slots, if it has any.
 func (h Holding) Range(id ChainID, s *Settings) (Range, bool) {
 	switch {

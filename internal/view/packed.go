@@ -48,7 +48,7 @@ func (e *Entry) Pack() Packed {
 	p := Packed{Chain: a.View.Chain, Number: a.View.Number}
 	fields := appendMembers(make([]byte, 0, 256), a.View.Members...)
 	p.Members, fields = string(fields), fields[:0]
-	if a.Gone && p.Members == "" && slices.ContainsFunc(a.Gaps, func(g Gap) bool { return !g.GivenUp }) {
+	if a.Gone && p.Members == "" && (a.MayBeMissed() || slices.ContainsFunc(a.Gaps, func(g Gap) bool { return !g.GivenUp })) {
 		p.Members = placeholder
 	}
 	for _, l := range a.Learners {

@@ -10,3 +10,4 @@ Scripts: `dusk_old_node_drops_history_yet_halts`. **Fixed.**
   Not marking the chain as gone was weighed, but its feed's readers would then wait for members that do not exist.
 - **Test.** `TestOnlyAnEarlierReleaseSeesAMemberInAGoneChainWithAGap` in `internal/view`.
 - **Cost.** Nodes of `07516e4a` keep needless copies of such a chain too, until they are upgraded. They write no aside file until then either.
+  While they keep a gone chain, `picket purge` exits with 1, until they are upgraded.
