@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,6 +57,10 @@ func TestM5NoRowsGoToAChainThatTheRebuildMakesUp(t *testing.T) {
 
 // rebuildFromReplicas has one node for each replica. The map is that of an earlier rebuild, which found no move.
 func rebuildFromReplicas(settings view.Settings, acceptLoss view.Chains, replicas ...view.Report) (*State, error) {
+	return rebuildFromMap(&view.MapSummary{Settings: settings, Version: 2*era + 9}, acceptLoss, replicas...)
+}
+
+func rebuildFromMap(last *view.MapSummary, acceptLoss view.Chains, replicas ...view.Report) (*State, error) {
 	now, s := time.Now(), &State{Nodes: map[string]Node{}}
 	seen := NewObservations(now)
 	for i := range replicas {
@@ -63,7 +68,7 @@ func rebuildFromReplicas(settings view.Settings, acceptLoss view.Chains, replica
 		s.Nodes[info.Name] = Node{NodeInfo: info}
 		seen.Hear(&view.NodeReport{Node: info, Replicas: replicas[i : i+1]}, now)
 	}
-	changes, err := Rebuild(s, seen, []*view.MapSummary{{Settings: settings, Version: 2*era + 9}}, nil, acceptLoss, now)
+	changes, err := Rebuild(s, seen, []*view.MapSummary{last}, nil, acceptLoss, now)
 	if err != nil {
 		return nil, err
 	}
@@ -116,5 +121,31 @@ func TestS6SplitsThatTheManagersHaveLostAreRecalled(t *testing.T) {
 	all, heir := view.EvenSlots(0, 1), c.state.Chains[0]
 	if old, current := heir.Splits.HeldSince(0, all), heir.Splits.HeldSince(heir.Epoch, all); old != view.EvenSlots(0, 2) || current != all {
 		t.Errorf("disks from before the split may serve %v, and the true ones %v", old, current)
+	}
+}
+
+func TestM5ForgottenSplitsDispossessNoChainThatWasMadeSince(t *testing.T) {
+	lower, upper, made := view.Range{First: 0, Last: 8191}, view.Range{First: 8192, Last: 16383}, view.ChainID(1+skippedIDs)
+	holdings := slices.Repeat([]view.Holding{{Retired: true, Gone: true}}, int(made)+1)
+	holdings[0], holdings[made] = view.Holding{Slots: &lower, Epoch: 2}, view.Holding{Slots: &upper, Epoch: 2}
+	forgotten, split := begunWith(1), view.Move{Epoch: 1, From: 0, To: made, Slots: upper}
+	forgotten.split(0, 8192, true)
+	forgotten.split(1, 16200, true)
+	last := &view.MapSummary{Settings: forgotten.now().settings, Version: 2*era + 9, Holdings: holdings}
+	replicas := []view.Report{
+		{Chain: 0, Opened: 2*era + 1, Writable: true, Tenure: &view.Tenure{Slots: lower, Settled: 2, Move: split}},
+		{Chain: made, Opened: 1, Writable: true, Tenure: &view.Tenure{Slots: upper, Settled: 2, Move: split}},
+		{Chain: 1, Opened: 1, Tenure: &forgotten.now().tenures[1]},
+		{Chain: 2, Opened: 1, Tenure: &forgotten.now().tenures[2]},
+	}
+	if _, err := rebuildFromMap(last, view.Chains{0, 1, 2, made}, replicas...); err == nil || !strings.Contains(err.Error(), "stop n2, n3,") {
+		t.Errorf("with the forgotten chains' nodes: %v", err)
+	}
+	s, err := rebuildFromMap(last, nil, replicas[:2]...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if slots, _ := s.SlotsOf(made); slots != upper {
+		t.Errorf("without them, the layout is %v", s.Layout())
 	}
 }

@@ -1,6 +1,13 @@
 package plan
 
-import "github.com/tallow-arcade/picket/internal/view"
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tallow-arcade/picket/internal/view"
+)
 
 // A rebuild may miss the newest chains, and even the nodes that have them. If a later split took one of their IDs,
 // only one of the two chains could be kept when those disks return. So the first split passes over some IDs (M5).
@@ -38,4 +45,28 @@ func newChains(s *State, splits []view.Share) (changes []Change) {
 
 func newChain(id int, awaits view.Share) Change {
 	return Change{Chain: &Chain{Revision: 1, View: view.View{Chain: view.ChainID(id)}, Holding: view.Holding{Awaits: &awaits}}}
+}
+
+// checkNewerChains refuses to take slots from a chain that was made after a rebuild, for moves which that rebuild missed.
+// Their rows are the older ones, however high their epochs are. Such a chain's ID is above some that were passed over.
+func (r *relayout) checkNewerChains(rebuilt view.Number, seen *Observations, holders [][]string) error {
+	returned := map[string]bool{} // the nodes that know of a missed move
+	var older []string            // those of them that are below an ID which was passed over
+	for i, nodes := range holders {
+		id, was := view.ChainID(i), r.remembered[i]
+		if len(older) > 0 && len(nodes) > 0 && !within(r.served(id).Intersect(r.slotsOf(id, was)), r.slotsOf(id, r.holdings[id])) {
+			return fmt.Errorf("chain %d was made after the last rebuild, and would lose slots to older rows, from moves which that rebuild missed; "+
+				"nothing was changed; to keep the newer writes, stop %s, and keep their folders, which have the older ones; "+
+				"then start the managers on empty folders, and rebuild with those nodes in --lost if it asks for them", id, strings.Join(older, ", "))
+		}
+		for _, name := range nodes {
+			if h := seen.nodes[name]; h.tenure(id) != nil && h.tenure(id).Epoch() > was.Epoch && h.logEnd(id).View < rebuilt {
+				returned[name] = true
+			}
+		}
+		if was.MayBeMissed() && len(returned) > len(older) {
+			older = slices.Sorted(maps.Keys(returned))
+		}
+	}
+	return nil
 }
