@@ -27,6 +27,8 @@ type Life struct {
 	// Unborn says that it has never had slots. Otherwise Born is a position from before its first change, and after the rows that it began with.
 	Unborn bool
 	Born   view.Position
+	// MayReturn says that it has gone with no move on record. A rebuild may have missed it, and the next may bring it back (M5).
+	MayReturn bool
 	// Retired must be from before the read was admitted, so that the History has every change.
 	Retired, Gone bool
 	moves         pastMoves
@@ -35,6 +37,10 @@ type Life struct {
 // PageOfNoHistory is Page for the requests that need no replica. It reports whether this is one.
 func (f Feed) PageOfNoHistory(out []byte) (_ []byte, answered bool, err error) {
 	switch {
+	case f.Life.MayReturn && f.from == "":
+		return f.emptyPage(out, f.cursor(f.start(nil))), true, nil
+	case f.Life.MayReturn && f.from != endCursor:
+		return f.emptyPage(out, firstCursor), true, nil
 	case f.from == endCursor, f.Life.Gone && (f.Life.Unborn || f.from == "OLDEST" || f.from == "NEWEST"), f.Life.Unborn && f.Life.Retired:
 		return f.emptyPage(out, endCursor), true, nil
 	case f.Life.Gone:

@@ -36,6 +36,7 @@ func (s *Session) parseFeed(args [][]byte) (command.Feed, error) {
 	a := m.Chain(feed.Chain)
 	slots, _ := m.SlotsOf(feed.Chain)
 	feed.Life = command.Life{IDs: len(m.Chains), Slot: cmp.Or(a.Slots, &slots).First, Retired: a.Retired, Gone: a.Gone, Unborn: a.Retired && a.Slots == nil}
+	feed.Life.MayReturn = a.MayBeMissed() && int(feed.Chain) >= m.Settings.ChainsAtInit()
 	return feed, nil
 }
 
