@@ -108,7 +108,7 @@ For the first we tried two encodings that the release would ignore, and found a 
 
 ### Testers
 
-Nine new testers found 50 bugs. The first three took the fixes that had been left untried, and the others each a group of new ones.
+Ten new testers found 54 bugs. The first three took the fixes that had been left untried, and the others each a group of new ones.
 
 | Part | Found | Caused by fixes | The worst |
 |---|--:|--:|---|
@@ -121,8 +121,13 @@ Nine new testers found 50 bugs. The first three took the fixes that had been lef
 | Moves and rebuilds (`shift_`) | 3 | 2 | Old nodes dropped a chain whose ID had been passed over |
 | Failure detection (`pulse_`) | 3 | 1 | A full network had sound members removed |
 | Clocks again, and erasing (`trace_`) | 7 | 3 | Scripts got the time of the wrong half of the clocks |
+| The feed (`brook_`), in only five minutes | 4 | 2 | A reader that waited for one chain skipped others' entries |
 
 The clocks, the import and rebuilds have now each given new bugs to three testers in a row.
+The testers of new fixes stopped after 5 to 25 minutes, and not the 30 that they had been meant to take.
+
+**No new tester has tried the mends of the last seven rows' finds.** Those are the commits from `dd83a1d4` on, but for the feed's first fixes.
+They include the backup amid a split, the encrypted scratch files, and `95700e9e`. They come first for the next testers.
 
 **The record,** of `86546d56`, with a checker that caught 19 of 19 kinds of planted fault:
 
@@ -155,4 +160,6 @@ writes during a move, which the source now filters as it applies them; and an ex
 - **Folders.** `FromCopies` across a rebuild, a move or an old leader. Real reboots and mounts. The shipped unit may make every restart of a manager unsure. A second power cut that is staggered.
 - **Clocks.** Halves that are over 10 s apart at a start, and then jump together. A machine with no replica may be a silent voter. A cluster of two releases with a spread.
 - **Restores.** Different chains lost one after another. A sale whose home slot was gained after the cut. The old release's feed beside the new notes of sales.
+- **The feed.** A copy's source whose feed is merely shorter may spread that. A backup's reads of the feed have no pace. Each piece of a copied feed syncs under the feed's lock; repairs were not timed.
+- **Links.** A saturated network commits nothing, since a batch has 3 s however well it flows. If every link loses large packets, chains fall to one member (seen once).
 - **Scripts.** 15 of 9,600 whole powers differ from Valkey's, and nobody has found out which is right.
