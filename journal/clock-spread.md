@@ -18,6 +18,17 @@ gave such a node an interval but no belief. That was a third state, which no oth
 
 Messages have no room for a spread, so such a node tells its trusted time only along with a doubt. No format changes.
 
+## Handing a spread on
+
+We guessed that a newcomer could always find the range for itself. It cannot once half of the clocks have left it: it got
+[no time](bugs/trace_spread_is_not_inherited.md), or [only the earliest](bugs/trace_inherited_time_lacks_spread.md). Options (reasoned):
+
+| | |
+|---|---|
+| Put the spread in the message | Exact, but changes the packed format |
+| Always tell the earliest time | Each node takes the least that it hears, less a round trip, so the time would sink for ever |
+| **Tell it only while no majority is near it** | Chosen. The earliest time stands still then. The newcomer's spread reaches to the latest clock within 10 s, which covers a right one if at most half are wrong |
+
 ## Wrong guesses
 
 The first version ended the spread as soon as the median was pinned. A model test of four machines, over 25 pairs of skews, failed 13 of them:
@@ -26,6 +37,8 @@ when the spread is worked out. And a node that inherits a doubt has no spread, s
 
 ## What is left
 
+- A write that meets a deadline within the spread [is refused](bugs/trace_spread_refuses_locks.md).
+- If the half that jumps was the right one, no clock is right, and a newcomer may be sure of a time up to 10 s early (by reading).
 - Two halves that are over 10 s apart at a start still give no belief. If a jump of all then brings them together, it is trusted at once (by reading).
 - A machine that runs but holds no replica, and is not drained, is still a silent voter in a cluster with fewer machines than replicas (by reading).
 - The simulator has no story of its own for these skews. The model tests are in `internal/timeofday/spread_test.go`.

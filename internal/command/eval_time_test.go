@@ -48,3 +48,10 @@ func TestAScriptsMicrosecondsCountTheWritesOfItsMillisecond(t *testing.T) {
 		t.Errorf("it gives %q", out)
 	}
 }
+
+func TestADisputedTimeServesLifetimesButNoScript(t *testing.T) {
+	d := newDB(t)
+	d.doubt = kv.Doubt{Span: d.now, Bound: kv.Disputed}
+	d.gives("-UNAVAILABLE...", evalOf("return redis.call('time')", "{t}n")...)
+	d.gives("+OK", "SET", "{t}pass", "gold", "EX", "60")
+}

@@ -63,7 +63,7 @@ func (x *execution) resolve(c call, form timeForm, n int64) kv.Timestamp {
 		x.failTime(c)
 	}
 	at := kv.Timestamp(base + n*form.unit)
-	if form.relative && n > 0 && x.turn.Doubt.Bound != kv.Firm || !form.relative && at <= x.now() && x.turn.Undecided(at) {
+	if form.relative && n > 0 && !x.turn.Doubt.Bound.ServesLifetimes() || !form.relative && at <= x.now() && x.turn.Undecided(at) {
 		x.needsClock = true
 	}
 	return at

@@ -31,7 +31,11 @@ const (
 	Firm      Bound = iota // It is no later, and lifetimes count from it.
 	Contested              // It is no later, but the clocks may yet settle on an earlier time. Lifetimes wait for that.
 	Unknown                // It may be any later, so lifetimes wait, and any deadline may have passed.
+	Disputed               // It is no later, but may be far earlier. Lifetimes count from it, and nothing else may.
 )
+
+// ServesLifetimes reports whether a lifetime may count from a time with this bound.
+func (b Bound) ServesLifetimes() bool { return b == Firm || b == Disputed }
 
 // Clock tells a read the time. Few reads ask, so the others do not pay for reading a clock.
 type Clock interface {

@@ -24,6 +24,7 @@ type Reading struct {
 	bound       kv.Bound
 	isTrusted   bool
 	hasSpread   bool // see belief.spread
+	handsOn     bool // a newcomer needs the trusted time, though it has a spread; see Clock.inheritSpread
 	objects     bool // see Clock.objects
 	trusted     offset
 	doubtUntil  time.Duration
@@ -82,7 +83,11 @@ func (c *Clock) publish(v vote) {
 	r.Unconfirmed = c.now-c.unconfirmedSince > graceLeases*c.lease
 	if r.bound == kv.Contested && unsettled >= SettleTime {
 		r.bound = kv.Firm
+		if !r.isTrusted { // Its span says nothing of how far apart the clocks are.
+			r.bound = kv.Disputed
+		}
 	}
+	r.handsOn = r.hasSpread && v.hasLeft(r.trusted)
 	c.reading.Store(r)
 }
 
@@ -109,14 +114,14 @@ func (r *Reading) Shown(now time.Duration) time.Time {
 // Tell returns the answer to a peer's question.
 func (r *Reading) Tell(now time.Duration) Word {
 	w := Word{TimeOfDay: now + r.own}
-	if r.isTrusted && (!r.hasSpread || r.Jump != 0) { // A Word has no spread, so a peer would take the earliest time for the exact one.
+	if r.isTrusted && (!r.hasSpread || r.Jump != 0 || r.handsOn) { // A Word has no spread, so a peer would take the earliest time for the exact one.
 		w.Trusted = now + r.trusted
 	}
 	if r.endless {
 		w.DoubtFor = tellAtLeast
 	} else if r.Jump != 0 {
 		w.DoubtFor = max(r.doubtUntil-now, 1) // A doubt outlasts its term while no majority carries the new time.
-	} else if r.objects {
+	} else if r.objects || r.handsOn {
 		w.DoubtFor = 1 // The previous release takes that for a doubt which is over.
 	}
 	return w

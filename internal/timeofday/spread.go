@@ -44,3 +44,20 @@ func (c *Clock) respread(v vote) offset {
 	shown, b.spread = c.earliest(v)
 	return shown
 }
+
+// inheritSpread is for a newcomer whose time no majority of the clocks shows. A time that a peer tells with a doubt
+// may be only the earliest, so any clock that is a few seconds later may be the right one.
+func (c *Clock) inheritSpread(v vote) {
+	b := c.belief
+	if b == nil || c.now >= b.heedsUntil || v.near(b.trusted) >= v.majority() || c.peers.doubtUntil(b.trusted) == 0 {
+		return
+	}
+	for _, low := range v.lows {
+		if low-b.trusted > c.lease && !far(low, b.trusted) {
+			b.spread = max(b.spread, low-b.trusted)
+		}
+	}
+}
+
+// hasLeft reports whether so many clocks are far from the time that a newcomer could not find it for itself.
+func (v vote) hasLeft(t offset) bool { return v.near(t) < min(v.majority(), v.clocks()) }

@@ -27,6 +27,7 @@ func (c *Clock) inherit(v vote) {
 			c.trust(t)
 		}
 	}
+	c.inheritSpread(v)
 }
 
 // keepHeeding lets a node stay a newcomer while members are silent, since those may be the ones that kept running.

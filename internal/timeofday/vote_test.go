@@ -67,7 +67,7 @@ func (v *voter) expectNothingEarly(t *testing.T) {
 	t.Helper()
 	at, doubt := v.Read().At(v.elapsed)
 	ahead := at - kv.Timestamp((epoch + v.elapsed).Milliseconds())
-	if ahead-doubt.Span > 100 || ahead < -100 && doubt.Bound == kv.Firm {
+	if ahead-doubt.Span > 100 || ahead < -100 && doubt.Bound.ServesLifetimes() {
 		t.Fatalf("its time is ahead by %d ms, with %+v", ahead, doubt)
 	}
 }
