@@ -87,9 +87,16 @@ func (c *Client) Cursors(ctx context.Context, from Cursor) ([]Cursor, error) {
 
 // countChains may give too few while no manager answers. The pages then tell of the rest.
 func (c *Client) countChains(ctx context.Context) (int, error) {
-	reply, err := c.do(ctx, read, "", "PICKET", "CHAINS")
-	chains, _ := reply.AsInt64()
-	return int(chains), err
+	// Any node knows, so each try takes another key, lest one chain that is down hold up the rest.
+	for attempt := 1; ; attempt++ {
+		reply, err := c.doUpTo(ctx, 1, read, strconv.Itoa(attempt), []string{"PICKET", "CHAINS"})
+		if !errors.Is(err, ErrUnavailable) {
+			chains, _ := reply.AsInt64()
+			return int(chains), err
+		} else if !pause(ctx, attempt) {
+			return 0, fmt.Errorf("%w: %w", err, ctx.Err())
+		}
+	}
 }
 
 const (
@@ -162,14 +169,15 @@ type follower struct {
 
 func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cursor) error {
 	first, turns, via := true, f.open, read
-	var awaited hold // for the page at this cursor
+	var awaited hold  // for the page at this cursor
+	var pinned Cursor // stands for Oldest once its page has had to wait, so that ageing meanwhile is an error
 	for rest := time.Duration(0); rest == 0 && ctx.Err() == nil || wait.Sleep(ctx, rest); {
 		turns <- struct{}{}
 		// A page has no deadline. On a slow link it would still be sent, only to be thrown away.
-		page, err := f.page(ctx, 1, via, key, chain, cursor)
+		page, err := f.page(ctx, 1, via, key, chain, cmp.Or(pinned, cursor))
 		var held hold
 		if err == nil && page.Cursor != cursor {
-			held, err = f.holdOf(ctx, page, cursor)
+			held, err = f.holdOf(ctx, &page, cursor)
 		}
 		page.early = held != hold{} && held != awaited
 		if err == nil && (first || page.Cursor != cursor) {
@@ -193,7 +201,9 @@ func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cur
 		case err != nil:
 			return err
 		case page.early:
-			f.await(ctx, chain, held)
+			if waited := f.await(ctx, chain, held); waited {
+				pinned = cmp.Or(pinned, page.oldest)
+			}
 			awaited, rest = held, 0
 			continue
 		case page.Cursor == End:
@@ -206,7 +216,7 @@ func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cur
 			rest = min(max(2*rest, minPoll), maxPoll)
 		}
 		cursor, key, first, turns, via = page.Cursor, cmp.Or(page.key, key), false, f.open, read
-		awaited = hold{}
+		awaited, pinned = hold{}, ""
 	}
 	return ctx.Err()
 }
@@ -223,6 +233,8 @@ type routedPage struct {
 	key   string   // routes a request to the chain's members
 	after entryRef // must be handled before this page, since slots have come from that chain
 	early bool     // it must wait for changes in other chains
+	// oldest is the position that Oldest stood for, if the page was read from there.
+	oldest Cursor
 }
 
 // page gives up after so many failed attempts.

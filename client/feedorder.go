@@ -59,8 +59,8 @@ func (f *follower) hasPassed(entry entryRef) bool {
 	return cursor == End || positionOf(cursor).Seq >= view.Seq(entry.seq)
 }
 
-// holdOf returns what a page that has just been read from the cursor must wait for.
-func (f *follower) holdOf(ctx context.Context, page routedPage, cursor Cursor) (h hold, _ error) {
+// holdOf returns what a page that has just been read from the cursor must wait for. It sets page.oldest.
+func (f *follower) holdOf(ctx context.Context, page *routedPage, cursor Cursor) (h hold, _ error) {
 	if !f.hasPassed(page.after) {
 		h.after = page.after
 		if isStart(f.cursorOf(page.after.chain)) { // That chain may itself be waiting for the slots' older changes.
@@ -71,6 +71,9 @@ func (f *follower) holdOf(ctx context.Context, page routedPage, cursor Cursor) (
 		start, err := f.askAhead(ctx, page.key, page.Chain, cursor, "COUNT", "0")
 		if err != nil || start.what == "" {
 			return hold{after: h.after}, err
+		}
+		if cursor == Oldest {
+			page.oldest = start.at
 		}
 		cursor = start.at
 		if !start.whole {
@@ -92,8 +95,8 @@ func (f *follower) holdOf(ctx context.Context, page routedPage, cursor Cursor) (
 	return h, nil
 }
 
-// await returns once a chain's hold has ended, or ctx has.
-func (f *follower) await(ctx context.Context, chain int, h hold) {
+// await returns once a chain's hold has ended, or ctx has. It reports whether any chain kept it waiting.
+func (f *follower) await(ctx context.Context, chain int, h hold) (waited bool) {
 	since, other, end := time.Now(), 0, h.chains
 	if h.chains == 0 {
 		other, end = h.after.chain, h.after.chain+1
@@ -103,9 +106,10 @@ func (f *follower) await(ctx context.Context, chain int, h hold) {
 			other++
 		} else {
 			wait.Sleep(ctx, rest)
-			rest = min(2*rest, maxPoll)
+			rest, waited = min(2*rest, maxPoll), true
 		}
 	}
+	return waited
 }
 
 // isClear reports whether a chain has nothing left that must come before a page which has been held since then.

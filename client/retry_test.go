@@ -33,6 +33,7 @@ type scriptedNode struct {
 	feed        func(words []string) string
 	deaf        atomic.Bool
 	cluster     atomic.Pointer[string] // nil for a release that does not say
+	slots       atomic.Pointer[string] // if set, the reply to CLUSTER SLOTS
 
 	mu       sync.Mutex
 	script   []string
@@ -110,6 +111,9 @@ func (n *scriptedNode) answer(words []string) (answer string) {
 		}
 		return "+ours"
 	case "CLUSTER":
+		if slots := n.slots.Load(); slots != nil {
+			return *slots
+		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		members := n.members

@@ -19,6 +19,9 @@ next hand-over. So the earliest hand-over never waits, and there is no cycle. No
 A held chain's cursor stays `OLDEST`, so a reader that restarts works the same holds out again. A chain that is gone gives its `END`
 only after every release, since slots may have gone through it.
 
+**`OLDEST` slides.** The first version read a held page again from that word, and so [skipped what had aged meanwhile](bugs/brook_down_chain_holds_all_feeds.md).
+A page that has had to wait is now pinned to its position. One whose hold is clear at once is not, since a busy feed's start ages all the time.
+
 **A wrong guess.** To spare a scan of the whole feed, the search stops at the freeze of the chain's last move. The first version
 then said that nothing follows, though the release comes just after. The model test failed dozens of its seeds at once. The freeze
 now stands for its release.

@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestAHeldOldestCursorFallsOff(t *testing.T) {
+	m := &feedModel{keyOf: []int{-1}}
+	m.addChain(0, 0)
+	source := m.addChain(1, 1, 2)
+	heir := m.addChain(2)
+	m.move(source, heir, 1)
+	age := func(c *modelChain) {
+		c.oldest, c.entries = c.Newest(), nil
+		m.write(c)
+	}
+	age(heir)
+
+	// Chain 0 is down until the heir's reader has asked after it a few times, and the heir's write has aged out.
+	var asked atomic.Int32
+	c := (&scriptedNode{feed: func(words []string) string {
+		if words[len(words)-1] == "NEXTMOVE" && words[2] == "0" && asked.Add(1) == 3 {
+			m.Lock()
+			age(heir)
+			m.Unlock()
+		}
+		if words[1] == "FEED" && words[2] == "0" && asked.Load() <= 3 {
+			return "-CLUSTERDOWN no member answers"
+		}
+		return m.answer(words)
+	}}).dial(t)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	end, err := c.page(ctx, 100, read, "", 1, Newest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = c.Follow(ctx, []Cursor{Oldest, end.Cursor, Oldest}, func(page Page) error {
+		if page.Chain == 2 {
+			return errors.New("the heir's feed goes on after a gap")
+		}
+		return nil
+	})
+	if !errors.Is(err, ErrFellOff) {
+		t.Fatal(err)
+	}
+}
+
+func TestChainsAreCountedWithoutSlotZero(t *testing.T) {
+	down := (&scriptedNode{feed: func([]string) string { return hangUp }}).start(t)
+	up := (&scriptedNode{feed: func([]string) string { return ":2" }}).start(t)
+	const row = "\r\n*3\r\n:%d\r\n:%d\r\n*2\r\n+127.0.0.1\r\n:%d"
+	slots := fmt.Sprintf("*2"+row+row, 0, 8191, down.Addr().(*net.TCPAddr).Port, 8192, 16383, up.Addr().(*net.TCPAddr).Port)
+	up.slots.Store(&slots)
+	down.slots.Store(&slots)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if cursors, err := up.dial(t).Cursors(ctx, Oldest); err != nil || len(cursors) != 2 {
+		t.Fatal(cursors, err)
+	}
+}
