@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -113,6 +114,7 @@ type node struct {
 	servesNothing           atomic.Bool
 	restored                atomic.Bool  // see view.NodeReport
 	beganEmpty              bool         // likewise
+	logsCurrent             atomic.Bool  // as of the last report, none may be old
 	probedAt                atomic.Int64 // when the probe of the disk began, while it is under way
 	loaded                  atomic.Bool  // its small keys
 	busyUntil               atomic.Int64 // a chain.Time
@@ -272,10 +274,11 @@ func (n *node) report() view.NodeReport {
 		})
 	}
 	for _, r := range report.Replicas {
-		if r.Opened == 0 && (r.Log == nil || r.Log.Seq > 0) { // It has its copy, and may have yet to apply the end of its log.
+		if mayBeOld(r) { // It has its copy, and may have yet to apply the end of its log.
 			n.reportTenure(&report, r.Chain, r.Tenure)
 		}
 	}
+	n.logsCurrent.Store(len(report.Stored) == 0 && !slices.ContainsFunc(report.Replicas, mayBeOld))
 	report.CopyTime, report.DiskStall = n.copyTime(), n.diskStall()
 	report.StallsInReads = report.DiskStall > 0 && n.writeStall() == 0
 	report.Room = n.room()

@@ -52,14 +52,13 @@ func (n *node) keepHome(h home) {
 	n.restored.Store(h.Restored)
 }
 
+// mayBeOld reports whether a replica has a log that has been in no open view since the node started.
+func mayBeOld(r view.Report) bool { return r.Opened == 0 && (r.Log == nil || r.Log.Seq > 0) }
+
 // settleHome makes a restored folder the node's true one, once each of its logs has been in an open view or been dropped.
 func (n *node) settleHome(h home) {
-	mayBeOld := func(r view.Report) bool { return r.Opened == 0 && (r.Log == nil || r.Log.Seq > 0) }
 	for h.Restored && wait.Sleep(n.ctx, time.Second) {
-		if n.cluster.Load() == nil {
-			continue
-		}
-		if report := n.report(); len(report.Stored) == 0 && !slices.ContainsFunc(report.Replicas, mayBeOld) {
+		if n.logsCurrent.Load() {
 			h.Restored = false
 			n.keepHome(h)
 		}
