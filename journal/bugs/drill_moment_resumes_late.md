@@ -14,6 +14,7 @@ Scripts: the drill `moment`. **Fixed.**
 - **What we got wrong.** We blamed the election first. Mostly it ended 0.1 s after a returning manager had read its floor.
   That reading takes 0.5 s if a witness is cut off, and still does. And 0.5 to 0.9 s of the drill's figure are the probes' own: they count only a new write, and often send a repeat or a read first.
 - **Measured** with 160 chains and 1,500 operations a second on four cores, one run each. The worst of three outages took 2.48 s before, and 1.80 s and 1.77 s with the last two changes.
+  In CI, one run each, the six outages took 1.01 to 2.54 s before, and 0.98 to 1.76 s after.
 - **Test.** `TestACandidateAsksAManagerThatStartsWithinItsRound` and `TestANewLeaderKeepsEmptyPlacesUntilItCanTellWhoIsAway` fail without their changes.
   `TestAQuestionThatAwaitsALeaderGetsItsAnswer` covers the new wait, but not its use by the node.
 - **Cost.** After an election, chains of three or four members start their copies up to two leases later.
