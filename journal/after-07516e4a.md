@@ -100,7 +100,8 @@ It had passed all 533 jobs once, and failed two on a machine whose hypervisor to
 ([writes resumed late](bugs/drill_moment_resumes_late.md)), and one a test's ([a mutant escaped](bugs/drill_mutant_escapes_on_busy_cores.md)).
 Both also showed on four crowded cores. One pass on quiet cores had proved little.
 
-The next run, on `e22092cd`, found [a data race](bugs/restored_node_races_on_report.md) in a new fix. It was stopped before its last stage, to start again with that mended.
+The next run, on `e22092cd`, found [a data race](bugs/restored_node_races_on_report.md) in a new fix. And one drill [missed its staging](bugs/drill_moment_misses_its_staging.md), which is not mended.
+That run was stopped before its last drills and seeds, to start again without the race.
 The scripts of the bugs that were mended before were run only near each change, and not as a whole.
 
 ### Still no new format
