@@ -101,7 +101,7 @@ It had passed all 533 jobs once, and failed two on a machine whose hypervisor to
 Both also showed on four crowded cores. One pass on quiet cores had proved little.
 
 The next run, on `e22092cd`, found [a data race](bugs/restored_node_races_on_report.md) in a new fix. And one drill [missed its staging](bugs/drill_moment_misses_its_staging.md), which is not mended.
-That run was stopped before its last drills and seeds, to start again without the race.
+That run was stopped before its last drills, to start again without the race. The next, on `7219f618`, found that [the drills' recorder stopped its own clients](bugs/drill_record_stops_its_clients.md).
 The scripts of the bugs that were mended before were run only near each change, and not as a whole.
 
 ### Still no new format

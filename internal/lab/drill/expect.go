@@ -3,7 +3,6 @@ package drill
 import (
 	"fmt"
 	"iter"
-	"sort"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
@@ -15,10 +14,9 @@ import (
 // opsSince yields the probes' ops that were sent after a time, and have ended.
 func (r *run) opsSince(from history.Time) iter.Seq[*history.Op] {
 	return func(yield func(*history.Op) bool) {
-		ops := r.probe.Ops() // They are in the order of their returns, but for the recorders' own delays.
-		first := sort.Search(len(ops), func(i int) bool { return ops[i].Return > from.Add(-time.Second) })
-		for i := first; i < len(ops); i++ {
-			if ops[i].Call >= from && !yield(&ops[i]) {
+		// They are in the order of their returns, but for the recorders' own delays.
+		for op := range r.probe.OpsAfter(from.Add(-time.Second)) {
+			if op.Call >= from && !yield(op) {
 				return
 			}
 		}

@@ -29,7 +29,7 @@ func (p *Probe) exchange(ctx context.Context, a *account, op Op) Op {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.ops = append(p.ops, op)
+	p.ops.add(op)
 	return op
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -56,7 +57,7 @@ type Probe struct {
 
 	mu     sync.Mutex
 	idle   map[string][]*conn
-	ops    []Op
+	ops    opLog
 	market Market
 }
 
@@ -146,11 +147,11 @@ func (p *Probe) tenantTag(chain view.ChainID) string {
 	}
 }
 
-// Ops returns the ops that have ended so far. The caller must not change them.
-func (p *Probe) Ops() []Op {
+// OpsAfter yields the ops that have ended since a time, and some earlier ones. The caller must not change them.
+func (p *Probe) OpsAfter(t Time) iter.Seq[*Op] {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.Clip(p.ops)
+	return p.ops.after(t)
 }
 
 // Finish stops the clients, settles every doubt, repeats some old requests, and
@@ -183,7 +184,9 @@ func (p *Probe) Finish(ctx context.Context) Record {
 		p.closeMarket(ctx)
 		header.Markets = []Market{p.market}
 	}
-	return Record{header, p.Ops()}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return Record{header, slices.Concat(p.ops...)}
 }
 
 func (p *Probe) eachAccount(do func(*account)) {
