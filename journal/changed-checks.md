@@ -266,6 +266,8 @@ The other changes after that commit:
 | `TestAFailingStorageIsNoReasonToGiveUpCuts`, `TestACheckSaysThatAnErasedPlayerCannotBeRestored` and `TestLinesAreReadHoweverTheyWereSaved` | As strict |
 | `TestTheSlowLogBlamesOnlyTheSlowRequest` | Looser: it no longer checked the cut of a long argument. `TestTheSlowLogCutsALongArgument` does, as the tester asked |
 | The scripts of the managers' fork, of twins and of the returning disk stage only what is left of each | Sound for that |
-| `TestOnlyAnEarlierReleaseSeesAMemberInAGoneChainWithAGap` gives its chain slots and an epoch | As strict: the assertions are the same |
+| `TestOnlyAnEarlierReleaseSeesAMemberInAGoneChainWithAGap` gives its chain slots and an epoch | The same assertions, but its old input had lost two. The new test of that input now has them |
+| `expectNothingEarly` | Stricter |
+| The drills' recorder keeps its ops [in blocks](bugs/drill_record_stops_its_clients.md) | As strict, by reading. As before, a claim can miss ops if one is recorded over a second after it ended |
 | `TestPackingKeepsEveryField` takes arbiters with two empty lists for none. It failed when it drew those | As strict: it does so for members already |
 | `FuzzScripts` and `TestARecordThatGrewUnreadIsReadWholeAndThenBecomesRows` | Put back to 10 rounds and 200 KiB. They had been cut to 4 and 70 without a word, and pass at the full size. Nobody else read this |

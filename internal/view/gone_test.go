@@ -8,13 +8,7 @@ func TestOnlyAnEarlierReleaseSeesAMemberInAGoneChainWithAGap(t *testing.T) { // 
 		if keepsCopies := packed.Members != ""; keepsCopies != (gaps != nil) {
 			t.Errorf("with the gaps %v, the members are packed as %q", gaps, packed.Members)
 		}
-		e, err := packed.Entry(nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if len(e.AppendNodes(nil))+len(e.Assignment().View.Members) > 0 || e.Pack() != packed {
-			t.Errorf("it is read as %v, and passed on as %+v", e.Assignment().View, e.Pack())
-		}
+		expectNoMemberOnceUnpacked(t, packed)
 	}
 }
 
@@ -22,5 +16,17 @@ func TestAnEarlierReleaseKeepsItsCopyOfAChainWhoseIDWasPassedOver(t *testing.T) 
 	packed := EntryOf(Assignment{View: View{Chain: 2, Number: 1}, Holding: Holding{Retired: true, Gone: true}}).Pack()
 	if packed.Members == "" {
 		t.Error("it is packed with no member")
+	}
+	expectNoMemberOnceUnpacked(t, packed)
+}
+
+func expectNoMemberOnceUnpacked(t *testing.T, packed Packed) {
+	t.Helper()
+	e, err := packed.Entry(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(e.AppendNodes(nil))+len(e.Assignment().View.Members) > 0 || e.Pack() != packed {
+		t.Errorf("it is read as %v, and passed on as %+v", e.Assignment().View, e.Pack())
 	}
 }
