@@ -1,8 +1,28 @@
 """Two members of three are off during a purge. The first stopped before a player was written, and the second after the player was erased. The second returns first.
 Promise: docs/erasing.md: a replica that missed a purge comes back by a full copy. --control keeps the second running."""
-import signal
-from lib import CONTROL, Cluster, run, say, until
-from boards_lib import files_with, insist
+import contextlib, os, signal, time
+from lib import CONTROL, Cluster, Refused, run, say, until
+
+
+def insist(c, *words, seconds=30):
+    """Asks one node after another until the answer is final."""
+    for i in range(seconds * 10):
+        nodes = c.nodes()
+        reply = c.ask(nodes[i % len(nodes)], *words)
+        if not isinstance(reply, OSError) and not (isinstance(reply, Refused) and str(reply).startswith(("UNAVAILABLE", "INDOUBT"))):
+            break
+        time.sleep(0.1)
+    return reply
+
+
+def files_with(folder, secret):
+    found = []
+    for at, _, names in os.walk(folder):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError), open(os.path.join(at, name), "rb") as f:
+                if secret in f.read():
+                    found.append(os.path.relpath(os.path.join(at, name), folder))
+    return sorted(found)
 
 SECRET = b"passport-of-ada-4711"
 
