@@ -17,6 +17,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -194,9 +195,9 @@ func TestALeaderboardIsRestoredOnlyAtFormatNine(t *testing.T) {
 
 	older := clustertest.StartRelease(t, lastRelease, config)
 	restore := []string{"restore", archive, "--managers", managers(older)}
-	expectRefusalOf(t, clustertest.ReleaseBinary(t, lastRelease), "data of format 9", restore...)
+	expectRefusalOf(t, clustertest.ReleaseBinary(t, lastRelease), fmt.Sprint("data of format ", format.Known.Newest), restore...)
 	restartOn(t, older, this)
-	expectRefusal(t, "data of format 9", restore...)
+	expectRefusal(t, fmt.Sprint("data of format ", format.Known.Newest), restore...)
 	conn := plain(t, older)
 	eventually(t, func(ctx context.Context) error {
 		if err := conn.ZAdd(ctx, leaderboardKey, board[0]).Err(); !strings.Contains(fmt.Sprint(err), "picket upgrade") {

@@ -278,9 +278,6 @@ func testRollFrom(t *testing.T, commit string) {
 	}
 	step("upgraded", func() { picket(t, c, "upgrade") })
 	expectFormat(t, c, format.Known.Newest)
-	if levelOf(commit) == format.Known.Newest { // That release can still be rolled back to.
-		return
-	}
 	for _, p := range []*cluster.Process{c.Nodes()[0], c.Managers()[0]} {
 		must(t, p.Stop())
 		expectRefusalOf(t, old, "this release is too old", p.Argv[1:]...)

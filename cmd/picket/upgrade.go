@@ -30,11 +30,15 @@ func (c *upgradeCommand) Help() string {
 func (c *upgradeCommand) Run(ctx context.Context) error {
 	level := cmp.Or(c.Format, format.Known.Newest)
 	return c.withClient(ctx, c.Timeout, func(ctx context.Context, client *control.Client) error {
+		before, err := client.Await(ctx, func(*control.Status) bool { return true })
+		if err != nil {
+			return err
+		}
 		if err := client.Upgrade(ctx, level, printWaiting); err != nil {
 			return err
 		}
 		fmt.Println("the cluster uses format", level)
-		if level == format.Nine {
+		if before.Settings.Format < format.Nine && level >= format.Nine {
 			fmt.Println(refusalChanges)
 		}
 		return nil

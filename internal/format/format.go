@@ -24,15 +24,19 @@ type Range struct {
 }
 
 // Known is the levels at which this release can work in a cluster.
-var Known = Range{Oldest: 8, Newest: 9}
+var Known = Range{Oldest: 8, Newest: 10}
 
 // FirstStored is the oldest level of folder that this release opens. It marks such a folder with Known.Oldest (U4).
 // Lower numbers were those of the releases that had no levels.
 const FirstStored Level = 5
 
-// Nine is the one level of all that this release adds to messages and files. Below it, a process writes and sends
+// Nine brought scripts, sorted sets, and chains that split and merge. Below it, a process writes and sends
 // only what a release of format 8 understands, so that the cluster can be rolled back.
 const Nine Level = 9
+
+// Ten is the one level of all that this release adds to messages and files, and of all that it applies
+// from the log in another way than the release of format 9.
+const Ten Level = 10
 
 // Backups is the newest level that changed what an operator's command and a node send each other. A command
 // that knows it is still let in, so that an archive goes on through `picket upgrade` (U3).
