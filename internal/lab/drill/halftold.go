@@ -26,7 +26,7 @@ func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) b
 	live := o.shuffled(o.nodes().without(o.failed...))
 	told, untold := live[:len(live)/2], live[len(live)/2:]
 
-	o.setLanes(o.managers(), live, blocked)
+	o.setLanes(o.managers(), live, withheld)
 	cause()
 	issued := o.await("the new views", func(s *control.Status) bool { return len(chainsWhere(s, changed)) >= 2*leastHalfTold })
 	changing := chainsWhere(issued, changed)
@@ -47,6 +47,7 @@ func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) b
 		}
 		return nil
 	})
+	o.setLanes(o.managers(), untold, blocked)
 	o.begin()
 	o.sleep(1) // Clients now work on chains whose members disagree.
 	// Views only grow, so whoever is behind now was behind when the majority went.

@@ -12,6 +12,8 @@ import (
 var (
 	blocked = fault.Lane{Cut: true}
 	open    = fault.Lane{}
+	// withheld is for staging: the receiver goes on sending, however long that takes. Once blocked, it notices all of the silence.
+	withheld = fault.Lane{Cut: true, Unnoticed: true}
 )
 
 // setLanes changes what happens to all that one group sends to another, on the

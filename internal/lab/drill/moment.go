@@ -114,7 +114,7 @@ func withOutsiderTold(r *run) {
 	o := r.planOutage("a removal that one node heard of", victim)
 	live := r.shuffled(r.nodes().without(victim))
 	told := live[0]
-	r.setLanes(r.managers(), live, blocked)
+	r.setLanes(r.managers(), live, withheld)
 	r.kill(victim)
 	issued := r.await("the new views", func(s *control.Status) bool {
 		return len(chainsWhere(s, func(c control.ChainStatus) bool { return slices.Contains(c.Members, victim.Name) })) == 0
@@ -133,6 +133,7 @@ func withOutsiderTold(r *run) {
 	}
 	r.setLanes(r.managers(), group{told}, open)
 	r.poll("one node to be told", 10*time.Millisecond, func() error { return knowsAll(group{told}) })
+	r.setLanes(r.managers(), live.without(told), blocked)
 	o.begin()
 	err := knowsAll(live)
 	for ; err != nil && history.Now().Sub(o.since) < resumePromise; err = knowsAll(live) {

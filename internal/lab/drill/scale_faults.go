@@ -98,10 +98,8 @@ func (s Scale) moment(r *run) {
 		o := r.planOutage("a removal", victims...)
 		halfTold := o.beginHalfTold(func() {
 			r.kill(victims...)
-			killed := time.Now()
-			// Nodes that hear no manager soon stop reporting. A chain that has no new view by then keeps its silent member.
 			r.await("the removals", func(s *control.Status) bool {
-				return time.Since(killed) > r.leases(2) || !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return victims.anyIn(c.Members) })
+				return !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return victims.anyIn(c.Members) })
 			})
 		}, o.removed)
 		r.claim(history.Tested, "at least %d chains were part-way", s.HalfTold).Case(halfTold >= s.HalfTold, "only %d", halfTold)

@@ -41,8 +41,10 @@ type Link struct {
 type Lane struct {
 	// Cut holds everything back, the connection's opening and closing included,
 	// and tells nobody. What was held arrives after the cut, as TCP would resend it.
-	Cut   bool          `json:"cut,omitempty"`
-	Delay time.Duration `json:"delay,omitempty"`
+	Cut bool `json:"cut,omitempty"`
+	// Unnoticed puts off the timeouts of the dialler's reads, so that it does not hang up on a cut.
+	Unnoticed bool          `json:"unnoticed,omitempty"`
+	Delay     time.Duration `json:"delay,omitempty"`
 	// Loss is the share of packets that are lost. TCP hides each loss, at the
 	// price of a stall that holds up all that follows on the connection.
 	Loss float64 `json:"loss,omitempty"`

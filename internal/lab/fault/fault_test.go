@@ -67,6 +67,18 @@ func TestCutIsSilentOneWayAndLosesNothing(t *testing.T) {
 	})
 }
 
+func TestAnUnnoticedCutTimesNoReadOutUntilItIsNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set, dialler, _ := dial(t)
+		set(Link{In: Lane{Cut: true, Unnoticed: true}})
+		time.AfterFunc(time.Hour, func() { set(Link{In: Lane{Cut: true}}) })
+		start := time.Now()
+		if got, err := hear(dialler); !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(start) != time.Hour {
+			t.Fatalf("after %v the read gave %q, %v", time.Since(start), got, err)
+		}
+	})
+}
+
 func TestDelaysOverlap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		set, dialler, peer := dial(t)

@@ -3,9 +3,11 @@ package fault
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -63,6 +65,7 @@ func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	near, far := net.Pipe()
 	open, closed := context.WithCancel(context.Background())
 	c := &conn{Conn: near, socket: socket, closed: closed}
+	c.awaitNotice = func() { n.injector.awaitLane(open, addr, inward, func(l Lane) bool { return !l.Unnoticed }) }
 	go n.injector.carry(context.Background(), socket, far, addr, outward, &c.out)
 	go n.injector.carry(open, far, socket, addr, inward, new(segments))
 	return c, nil
@@ -73,6 +76,16 @@ type conn struct {
 	socket net.Conn
 	closed func()
 	out    segments
+
+	awaitNotice func()
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.awaitNotice()
+	}
+	return n, err
 }
 
 // segments counts a lane's packets, in place of the kernel, which sees none of them lost.
@@ -92,9 +105,13 @@ func (c *conn) Close() error {
 
 // awaitOpen waits while the lane is cut.
 func (i *Injector) awaitOpen(ctx context.Context, addr string, direction func(Link) Lane) (Lane, error) {
+	return i.awaitLane(ctx, addr, direction, func(l Lane) bool { return !l.Cut })
+}
+
+func (i *Injector) awaitLane(ctx context.Context, addr string, direction func(Link) Lane, wanted func(Lane) bool) (Lane, error) {
 	for {
 		orders := i.orders.Load()
-		if lane := direction(orders.Links[addr]); !lane.Cut {
+		if lane := direction(orders.Links[addr]); wanted(lane) {
 			return lane, nil
 		}
 		select {
