@@ -50,11 +50,12 @@ type Entry struct {
 	Time     time.Time
 	User     string    // who sent the request; empty for the cluster's own changes, such as expiry, or if it has no users
 	Requests []Request // none for a write without a request ID, or an expiry
-	Changes  []Change  // none if the request was refused
+	Changes  []Change  // of a refused request, only the deletions of keys that had just run out
 }
 
 // Request is a request ID and its outcome: OK, or the text of its error. A Transfer shows three times: as
 // PENDING, then on the other chain as DELIVERED or UNDELIVERED, and at last as DONE or with its error.
+// One with further payees also shows as PAID n or UNPAID n at each, and as SETTLED n at home.
 type Request struct{ ID, Outcome string }
 
 // Change is a Redis command that says what a key ends up as, such as SET, HSET, SREM or DEL.

@@ -12,6 +12,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [first-bugs](first-bugs.md): the earliest bugs, in one table, each with the check that found it
 - [fixes-in-f1a3a4a](fixes-in-f1a3a4a.md): what that release fixed, as its users saw it
 - [after-07516e4a](after-07516e4a.md): the testing of that release and of its fixes, what the fixes cost, and the untried leads
+- [contradictions](contradictions.md): where that release's documents disagreed, and which side was mended
 
 The README's [known issues](../README.md#known-issues) list the open ones.
 

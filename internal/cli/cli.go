@@ -25,8 +25,8 @@ func Main(name, description string, commands any, options ...kong.Option) {
 	defer stop()
 	slog.SetDefault(slog.New(slog.NewTextHandler(&processLog, nil)))
 	dial.System.LogTo(slog.Default())
-	if len(os.Args) == 1 {
-		os.Args = append(os.Args, "--help")
+	if len(os.Args) == 1 || os.Args[1] == "help" {
+		os.Args = append(slices.Delete(os.Args, 1, min(2, len(os.Args))), "--help")
 	}
 	parsed := kong.Parse(commands, append(slices.Concat(options, Types()),
 		kong.Name(name),

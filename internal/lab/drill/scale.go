@@ -47,7 +47,7 @@ func (s Scale) Run(parent context.Context, options Options) (*Result, error) {
 		s.launch(r)
 		r.must(r.cluster.Init(ctx))
 		r.note("every node has reported, and the cluster is created")
-		r.must(r.cluster.WaitWhole(ctx))
+		r.awaitWhole()
 		r.figure("From the first process until every chain is whole", "%v", history.Now().Sub(r.timeline.start).Round(100*time.Millisecond))
 		r.settle()
 		r.measureRest()

@@ -19,12 +19,12 @@ import (
 var scaleFaults = map[string]func(Scale, *run){"node": Scale.killNode, "moment": Scale.moment, "zone": Scale.killZone}
 
 // One chain in bystanderOdds is probed, beside those that a fault is aimed at.
-const bystanderOdds = 128
+const bystanderOdds = 64
 
 const (
-	probePace = time.Second
+	probePace = 500 * time.Millisecond
 	// probeSpan is how long the probes run before a fault, and at least after it. They go on until each has had enoughWrites.
-	probeSpan    = 3 * time.Second
+	probeSpan    = 7 * time.Second
 	enoughWrites = 3
 )
 
@@ -65,7 +65,7 @@ func (Scale) killZone(r *run) {
 		died := time.Now()
 		r.timeDeath("a zone's death", zone)
 		r.measureAnswers("After a zone's death")
-		r.must(r.cluster.WaitWhole(r.ctx))
+		r.awaitWhole()
 		r.figure("After a zone's death, every chain is whole in", "%v", time.Since(died).Round(100*time.Millisecond))
 	})
 }
@@ -84,7 +84,7 @@ func (s Scale) moment(r *run) {
 	status, chains := r.status(), 0
 	for _, p := range r.shuffled(r.nodes()) {
 		// Some chains will have all their members on one side.
-		if chains < s.HalfTold*3/2 && !slices.Contains(touched, p.Name) {
+		if chains < 2*s.HalfTold && !slices.Contains(touched, p.Name) {
 			victims = append(victims, p)
 			for _, members := range chainsWhere(status, func(c control.ChainStatus) bool { return slices.Contains(c.Members, p.Name) }) {
 				touched, chains = append(touched, members...), chains+1
