@@ -157,4 +157,4 @@ If the addresses are new, those that `picket manager replace` gave until then ar
 ## T3
 
 The 15 s count from when the delivering head first hears that the half must wait. A half that waits in this way gives up at once if an older transfer's delivery to its home
-is waiting for goods that it has taken. It gives up after half a second if a younger one's is, or if transfers are queued behind its window. Those that were queued from the start spend the same half second.
+is waiting for goods that it has taken. It gives up after half a second if a younger one's is, or if transfers are queued behind its window and 4,096 already wait outside it. Those that were queued from the start spend the same half second.

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -72,7 +73,7 @@ func (x *execution) runAway(t *transfer) error {
 // HeldGoods names the goods for which the last Execute has left a delivery waiting, if it has.
 func (r *Request) HeldGoods() (goods string, waits bool) {
 	if l := r.asTransfer().lacking; l != nil {
-		return string(l.escrowField()), true
+		return string(l.goodsName()), true
 	}
 	return "", false
 }
@@ -98,15 +99,18 @@ func (p Parcel) Holds() (goods []string) {
 	if t, _, err := newWhole(p.args); err == nil {
 		for i := range t.home.legs {
 			if l := &t.home.legs[i]; l.leaving {
-				goods = append(goods, string(l.escrowField()))
+				goods = append(goods, string(l.goodsName()))
 			}
 		}
 	}
 	return goods
 }
 
+// goodsName is the same for every kind of step on one item of one key.
+func (l *leg) goodsName() []byte { return packWords(nil, [][]byte{l.key, l.goods.item}) }
+
 func (l *leg) escrowField() []byte {
-	field := packWords(nil, [][]byte{l.key, l.goods.item})
+	field := l.goodsName()
 	if l.goods.hasValue { // The refund of an item with another value would not help.
 		return binary.BigEndian.AppendUint64(field, xxhash.Sum64(l.goods.value))
 	}
@@ -134,6 +138,35 @@ func (x *execution) changeEscrow(t *transfer, sign int64) {
 }
 
 // mayGetEnough reports whether refunds could make up what a leg lacks.
+// A hash's number may have left by count or whole, whichever way the leg would take it.
 func (x *execution) mayGetEnough(l *leg) bool {
-	return x.inEscrow(l) >= uint64(l.goods.amount)-uint64(l.goods.held(x, l.key))
+	g := l.goods
+	if x.inEscrow(l) >= uint64(g.amount)-uint64(g.held(x, l.key)) {
+		return true
+	} else if !g.hasValue {
+		return g.inHash && x.mayComeBackWhole(l)
+	}
+	wanted, isNumber := parseInt(g.value)
+	counted := storedNumber(x.state.Get(escrowKey, l.goodsName()))
+	if !isNumber || counted == 0 {
+		return false
+	}
+	var has int64
+	if found := g.find(x, l.key, g.item); found.kind != resultNull {
+		has, isNumber = parseInt(found.text)
+	}
+	return isNumber && has < wanted && counted >= uint64(wanted)-uint64(has) || x.mayComeBackWhole(l)
+}
+
+// mayComeBackWhole reports whether an HMOVE holds the leg's field, and its refund would fit. The escrow does not have the value.
+func (x *execution) mayComeBackWhole(l *leg) (held bool) {
+	if l.goods.find(x, l.key, l.goods.item).kind != resultNull {
+		return false
+	}
+	name := l.goodsName()
+	x.state.Fields(escrowKey, append(name, 0), func(field, _ []byte) bool {
+		held = bytes.HasPrefix(field, name)
+		return false
+	})
+	return held
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -198,9 +199,28 @@ func (x *execution) endPart(t *transfer) (verdict result, last bool) {
 	for i, h := range t.payees {
 		if number := parts.serial(x.state, i+1); number != 0 { // A restore may have settled it first.
 			x.storeParcel(number, h.slot, part{index: i + 1, verdict: t.outcome}.insertIn(t.signature.insertIn(t.args)))
+			if t.outcome.is(outcomeDone) && x.turn.Format >= format.Ten {
+				x.releaseShare(t, i+1, number)
+			}
 		}
 	}
 	return t.outcome, !x.hasPendingParts(t)
+}
+
+// releaseShare takes a payee's goods out of the escrow, once no refund can bring them back. A byte after the part's serial records that.
+func (x *execution) releaseShare(t *transfer, index int, number Serial) {
+	if whole, _, err := newWhole(t.args); err == nil {
+		x.changeEscrow(whole.only(part{index: index}), -1)
+		x.draft.add(kv.Op{Kind: kv.Put, Key: escrowKey, Field: familyOf(t.args).field(index), Value: append(number.field(), 1)})
+	}
+}
+
+func (x *execution) isReleased(t *transfer) bool {
+	if t.index == 0 {
+		return false
+	}
+	stored, _ := x.state.Get(escrowKey, familyOf(t.args).field(t.index))
+	return len(stored) > serialSize
 }
 
 func (x *execution) hasPendingParts(t *transfer) (found bool) {

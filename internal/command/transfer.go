@@ -295,7 +295,9 @@ func (x *execution) receive(t *transfer, legs []leg, done bool) (beside int) {
 
 // end takes a parcel out of the outbox. If it was its transfer's last, that stores the outcome.
 func (x *execution) end(t *transfer) {
-	x.changeEscrow(t, -1)
+	if !x.isReleased(t) {
+		x.changeEscrow(t, -1)
+	}
 	x.draft.add(kv.Op{Kind: kv.Delete, Key: outboxKey, Field: t.number.field()})
 	x.takeLabel(labelsKey, t.number.field())
 	verdict, last := x.endPart(t)

@@ -100,7 +100,7 @@ func (d *db) finish(number Serial) string {
 		d.t.Fatalf("%v", err)
 	}
 	budget := kv.Budget(5_000_000)
-	effects, reply := request.Execute(d.state, kv.Turn{Time: d.now, Overdue: d.overdue, Budget: &budget}, RESP2, nil)
+	effects, reply := request.Execute(d.state, kv.Turn{Time: d.now, Overdue: d.overdue, Format: d.format, Budget: &budget}, RESP2, nil)
 	if budget.Spent() {
 		d.t.Fatalf("the settlement does not end")
 	}

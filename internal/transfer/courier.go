@@ -225,7 +225,7 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 	o.mu.Unlock()
 	var held time.Duration    // how long it has waited for a refund, which is not while the other chain gives no answer (T3)
 	var queued command.Serial // the newest transfer when that began
-	patient := true
+	patient, aside := true, false
 	var way route
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		tried := time.Now()
@@ -246,7 +246,18 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 			queued = o.queue.Newest()
 			o.mu.Unlock()
 		}
-		pause = pauseWhileAwaited(d, pause)
+		if err == command.ErrInEscrow && !aside && o.isCrowded(d) {
+			aside = c.stepAside(id, o, d)
+			if !aside && held >= command.AwayPatience {
+				o.mu.Lock()
+				o.queue.EndWait(d, queued)
+				o.mu.Unlock()
+				pause = firstPause
+			}
+		}
+		if !aside {
+			pause = pauseWhileAwaited(d, pause)
+		}
 		if !wait.Sleep(o.ctx, pause) {
 			return
 		}
@@ -255,19 +266,29 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 			byAny, byOlder := c.wanted.anyOf(d.Parcel.Holds(), command.Seniority{Number: d.Number, Origin: id})
 			patient = !byOlder && (held < command.AwayPatience || held < longestWait && !byAny)
 		}
-		if held >= command.AwayPatience {
-			o.mu.Lock()
-			if o.queue.IsCrowded(d) {
-				o.queue.EndWait(d, queued)
-			}
-			o.mu.Unlock()
-		}
 	}
 	o.mu.Lock()
 	o.queue.Settled(d)
 	delete(o.began, d.Number)
 	o.mu.Unlock()
 	c.lookSoon(id)
+}
+
+func (o *outbox) isCrowded(d Delivery) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.queue.IsCrowded(d)
+}
+
+// stepAside gives a delivery's place in the window to another, and reports whether it could.
+func (c *Courier) stepAside(id view.ChainID, o *outbox, d Delivery) bool {
+	o.mu.Lock()
+	aside := o.queue.StepAside(d)
+	o.mu.Unlock()
+	if aside {
+		c.lookSoon(id)
+	}
+	return aside
 }
 
 // isSettled asks the committed state. A settlement that ended in doubt, or an earlier head's, may have committed since.

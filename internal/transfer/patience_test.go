@@ -40,7 +40,7 @@ func (h *home) run(t *testing.T, words [][]byte) []byte {
 // arrives for 3 s, and the holder's takes so much longer. It returns the claims' outcomes, 2 s after the first arrived.
 func claimHeldUnit(t *testing.T, claims int, holderLater time.Duration) (outcomes []string) {
 	h, began := &home{state: kv.NewMemory()}, time.Now()
-	h.run(t, fields("SET {rich}c 1000"))
+	h.run(t, fields(fmt.Sprint("SET {rich}c ", claims)))
 	h.run(t, fields("SET {drop}stock 1"))
 	h.run(t, fields("TRANSFER {drop} holder NOWAIT 4 GIVE {poor}c {drop}c 1 4 GIVE {drop}stock {poor}hats 1"))
 	for id := range claims {
@@ -74,12 +74,39 @@ func TestAClaimThatAFailoverHasDelayedWaitsForARefund(t *testing.T) {
 	})
 }
 
+// The lane has no room for these to wait aside, so they give up together.
 func TestQueuedClaimsWaitForARefundTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, outcome := range claimHeldUnit(t, 10*window, time.Hour) {
-			if !strings.Contains(outcome, "may yet be refunded") {
-				t.Fatalf("a claim is %q", outcome)
-			}
+		outcomes := slices.DeleteFunc(claimHeldUnit(t, maxAside+10*window, time.Hour), func(outcome string) bool {
+			return !strings.Contains(outcome, "may yet be refunded")
+		})
+		if len(outcomes) < 10*window {
+			t.Fatalf("only %d claims have ended", len(outcomes))
 		}
 	})
+}
+
+func TestACrowdOfClaimsOutwaitsAFailoverAndHoldsUpNoOtherTransfer(t *testing.T) {
+	const claims = 10 * window
+	commands := []string{fmt.Sprint("SET {p}c ", claims), fmt.Sprint("SET {drop}stock ", claims+1),
+		fmt.Sprintf("TRANSFER {p} holder NOWAIT 4 GIVE {p}c {market}c %d 4 GIVE {market}gone {p}swords 1", claims)}
+	for id := range claims {
+		commands = append(commands, fmt.Sprintf("TRANSFER {drop} %d NOWAIT 4 GIVE {p}c {drop}c 1 4 GIVE {drop}stock {p}hats 1", id))
+	}
+	commands = append(commands, "TRANSFER {drop} gift NOWAIT 4 GIVE {drop}stock {p}hats 1")
+	for outage, want := range map[time.Duration]string{10 * time.Second: "+DONE", time.Hour: "may yet be refunded"} {
+		synctest.Test(t, func(t *testing.T) {
+			outcome := carryAll(t, outage, commands...)
+			time.Sleep(outcomeWithin)
+			if got := outcome("{drop} gift"); got != "+DONE" {
+				t.Errorf("the gift behind the claims is %q", got)
+			}
+			time.Sleep(longestWait)
+			for id := range claims {
+				if got := outcome(fmt.Sprint("{drop} ", id)); !strings.Contains(got, want) {
+					t.Fatalf("with an outage of %v, a claim is %q", outage, got)
+				}
+			}
+		})
+	}
 }

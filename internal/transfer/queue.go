@@ -17,6 +17,9 @@ import (
 // destination has its own, so a chain that is down holds up only the transfers that go to it.
 const window = 64
 
+// maxAside is how many more may wait outside that window, for a sealed tag or for held goods. Each keeps a goroutine.
+const maxAside = 4096
+
 // Queue is what a head knows of its chain's outbox. It is only a cache: a new head starts
 // with an empty one, and two that work at once do no harm. It is not safe for concurrent use.
 type Queue struct {
@@ -38,8 +41,7 @@ type lane struct {
 	district         command.District
 	started, waiting []command.Serial
 	parked           []command.Serial // see parking
-	// sealed counts the started ones that take no place in the window: see sealed.go.
-	sealed int
+	aside            []command.Serial // the started ones that take no place in the window
 	// waitedUpTo is the newest transfer that has had its time to wait for a refund (T3). Those that
 	// are queued together spend it together, or goods that stay held would cost each window that time again.
 	waitedUpTo command.Serial
@@ -74,7 +76,7 @@ func (q *Queue) Start(state kv.Reader) (deliveries []Delivery) {
 	}
 	q.unpark(state)
 	for _, l := range q.lanes {
-		for len(l.waiting) > 0 && len(l.started)-l.sealed < window {
+		for len(l.waiting) > 0 && len(l.started)-len(l.aside) < window {
 			number := l.waiting[0]
 			l.waiting = l.waiting[1:]
 			parcel, unsettled := command.ParcelIn(state, number)
@@ -170,7 +172,19 @@ func (l *lane) oldest() command.Serial {
 func (q *Queue) IsBehind() bool { return len(q.left) > 0 }
 
 // IsPatient reports whether a delivery that finds its goods held should wait for them.
-func (q *Queue) IsPatient(d Delivery) bool { return d.Number > q.laneOf(d).waitedUpTo }
+func (q *Queue) IsPatient(d Delivery) bool {
+	l := q.laneOf(d)
+	return d.Number > l.waitedUpTo || has(l.aside, d.Number)
+}
+
+// StepAside frees a delivery's place in the window for good, and reports whether its lane had room for that.
+func (q *Queue) StepAside(d Delivery) bool {
+	l := q.laneOf(d)
+	if len(l.aside) < maxAside && !has(l.aside, d.Number) {
+		l.aside = with(l.aside, d.Number)
+	}
+	return has(l.aside, d.Number)
+}
 
 // IsCrowded reports whether other transfers are waiting for a delivery's place in the window.
 func (q *Queue) IsCrowded(d Delivery) bool { return len(q.laneOf(d).waiting) > 0 }
@@ -188,6 +202,7 @@ func (q *Queue) EndWait(d Delivery, upTo command.Serial) {
 func (q *Queue) Settled(d Delivery) {
 	l := q.laneOf(d)
 	l.started = without(l.started, d.Number)
+	l.aside = without(l.aside, d.Number)
 	q.leave(d.Number)
 }
 

@@ -9,19 +9,14 @@ import (
 // A hash tag whose restore is stuck stays sealed until an operator comes (B3). Deliveries to it wait outside their window,
 // or they would soon fill it, and stop the transfers of all its chain's other players.
 
-// maxSealed is how many of a lane's deliveries may do so. Each keeps a goroutine.
-const maxSealed = 4096
-
 // isSealed goes by the text, since the error has come over a link.
 func isSealed(err error) bool { return err != nil && err.Error() == command.ErrTagSealed.Error() }
 
 // awaitUnsealing gives a delivery's place in the window to another, and tries it until its tag is open. It returns as try does.
 func (c *Courier) awaitUnsealing(id view.ChainID, o *outbox, d Delivery) error {
-	if !o.countSealed(d, +1) {
+	if !c.stepAside(id, o, d) {
 		return command.ErrTagSealed
 	}
-	defer o.countSealed(d, -1)
-	c.lookSoon(id)
 	for {
 		select {
 		case o.sealedTurns <- struct{}{}:
@@ -35,16 +30,4 @@ func (c *Courier) awaitUnsealing(id view.ChainID, o *outbox, d Delivery) error {
 			return err
 		}
 	}
-}
-
-// countSealed reports whether the delivery's lane had room for the change.
-func (o *outbox) countSealed(d Delivery, change int) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	l := o.queue.laneOf(d)
-	if l.sealed+change > maxSealed {
-		return false
-	}
-	l.sealed += change
-	return true
 }

@@ -15,7 +15,7 @@ import (
 // is in that position, and a new head needs no memory of how long it has waited. Deliveries that want a transfer's goods come
 // to the head that carries it, so its courier can tell.
 //
-// If only younger ones wait for its goods, or for its place in the window, it gives up after command.AwayPatience.
+// If only younger ones wait for its goods, or its lane has no room for it to wait, it gives up after command.AwayPatience.
 
 const (
 	// longestWait outlasts a failover of the holder's other chain. That chain may stay down, and the delivery must still end.
