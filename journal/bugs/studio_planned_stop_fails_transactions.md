@@ -1,6 +1,6 @@
 # A node's planned stop fails go-redis's transactions until it is back, or for a minute
 
-Scripts: `studio_planned_stop_fails_transactions`. **Open.**
+Scripts: `studio_planned_stop_fails_transactions`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `studio`.
 - **How it showed.** It never answers a WATCH with MOVED, nor a pipelined MULTI on a pool's connection, so the library keeps its
@@ -15,5 +15,10 @@ Scripts: `studio_planned_stop_fails_transactions`. **Open.**
   (internal/server/redis/moved.go), and that gives nothing to the commands after a `WATCH`. And `earnsHint` wants a request that
   is alone, which no command of a pipelined `MULTI` is. The library keeps its old map when such a call fails to connect. With a
   trial build that hinted inside a `MULTI` while draining, `TxPipelined` failed none (1 run). The cause for `WATCH` is by reading.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/studio_planned_stop_fails_transactions.py`, which is expected to fail.
+- **Fix.** A draining node hints to a `WATCH`, and inside a `MULTI`. That cannot help `Watch`: by its source, go-redis follows the
+  `MOVED` and keeps its map. It fetches one only on `READONLY`, so its `WATCH` gets that, at most every 50 ms for each host, so that
+  one call does not spend all its tries on it.
+- **Tried.** With only that, `Pipelined` still failed 1 request of 5,095. So go-redis's pipelines get the hint too, which is safe
+  since a `MOVED` stays.
+- **Cost.** A client with no cluster mode may get these errors in a node's last three seconds, as it does for single commands.
+- **Test.** `TestADrainingNodeHasTransactionsRefreshTheMap` in `internal/server`.

@@ -32,6 +32,7 @@ const (
 type transaction struct {
 	watched   map[string][]byte // each key's version, once the head has answered
 	awaiting  int               // WATCHes that have not been answered
+	begun     bool              // one has been submitted
 	unvouched bool              // one has failed
 
 	open   bool // MULTI has been sent
@@ -196,13 +197,14 @@ func (s *Session) submitWatch(t *transaction, keys [][]byte) error {
 		t.awaiting--
 		return err
 	}
+	t.begun = true
 	return ErrSubmitted
 }
 
 const longestVersion = "9223372036854775807"
 
 // watching reports whether the next EXEC rests on a WATCH.
-func (s *Session) watching() bool { return s.txn != nil && len(s.txn.watched) > 0 }
+func (s *Session) watching() bool { return s.txn != nil && s.txn.begun }
 
 // awaitsWatch reports whether an EXEC would have to wait for a version.
 func (s *Session) awaitsWatch() bool { return s.InMulti() && s.txn.awaiting > 0 }

@@ -1,0 +1,63 @@
+package server
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestNoWritePassesAMovedOneThoughTheHeadComesBack(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("a").send("CLUSTER SLOTS").want("*2...")
+		c.chains[0].setMembers("b", "c", "a")
+		c.tell("a")
+		client.send("SET b 1").want("-MOVED 3300 b:7000")
+		c.chains[0].setMembers("a", "b", "c")
+		c.tell("a")
+		for range 3 { // A library that comes back on the same connection must be made to leave it.
+			time.Sleep(time.Millisecond)
+			client.send("SET b 2", "GET b", "SET f 1").want("-MOVED 3300 a:7000", "-MOVED 3300 a:7000", "+OK")
+		}
+		client.want("EOF")
+		c.connect("a").send("CLUSTER SLOTS", "GET b", "SET b 3").want("*2...", "$-1", "+OK")
+	})
+}
+
+// whileDraining runs a story while node a is about to stop.
+func whileDraining(t *testing.T, c *cluster, story func()) {
+	c.chains[0].setMembers("b", "c")
+	c.chains[1].setMembers("b", "c")
+	c.tell("a", "b", "c")
+	var draining sync.WaitGroup
+	draining.Go(func() { c.nodes["a"].server.Drain(t.Context()) })
+	synctest.Wait()
+	story()
+	draining.Wait()
+}
+
+func TestNoWatchedTransactionPassesAMovedWrite(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const moved = "-MOVED 3300 b:7000"
+		client, other := c.connect("a").send("READONLY").want("+OK"), c.connect("a")
+		whileDraining(t, c, func() {
+			client.send("SET b 1", "WATCH b", "MULTI", "SET b 2", "EXEC").want(moved, moved, "+OK", moved, "-EXECABORT...")
+			other.send("SET b 1").want(moved).send("WATCH f", "SET b 2").want("+OK", moved)
+		})
+		c.connect("b").send("GET b").want("$-1")
+	})
+}
+
+func TestADrainingNodeHasTransactionsRefreshTheMap(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const moved, goRedis = "-MOVED 3300 b:7000", "CLIENT SETINFO LIB-NAME go-redis(,go1.26)"
+		pooled, watcher := c.connect("a"), c.connect("a")
+		first, retry := c.connect("a").send(goRedis).want("+OK"), c.connect("a").send(goRedis).want("+OK")
+		whileDraining(t, c, func() {
+			pooled.send("MULTI", "SET b 1", "EXEC").want("+OK", moved, "-EXECABORT...")
+			watcher.send("WATCH b").want(moved)
+			first.send("WATCH b").want("-READONLY ...")
+			retry.send("WATCH b").want(moved)
+		})
+	})
+}
