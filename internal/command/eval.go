@@ -235,6 +235,7 @@ func (x *execution) emit(r result, p Protocol, out []byte) []byte {
 	if !r.hasItems() {
 		return x.spill(r.encode(out, p))
 	}
+	x.holdResult(cap(r.text))
 	out = r.encodeHeader(out, p)
 	for rest := r.text; len(rest) > 0 && x.err == nil; {
 		var item result

@@ -19,6 +19,7 @@ type execution struct {
 	err             error
 	bytesRead       int
 	spilled         int  // the bytes of the reply that the sink has had
+	result          int  // the most memory that a result has taken while it was spilled
 	torn            bool // see Request.Torn
 	sink            Sink
 	readLimit       int
@@ -56,6 +57,7 @@ func newExecution() *execution {
 func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 	x.state, x.turn, x.clock, x.err, x.bytesRead = state, turn, clock, nil, 0
 	x.readLimit, x.writeLimit, x.visits, x.overworked = maxRead, maxEffects, 0, false
+	x.result = 0
 	x.work, x.workLimit, x.needsClock, x.scripting = 0, math.MaxInt, false, scripting{}
 }
 

@@ -40,6 +40,7 @@ func (g *gathered) add(x *execution, name []byte) {
 	if *g += gathered(overhead + len(name)); *g > maxGathered {
 		x.fail(errGathersTooMuch)
 	}
+	x.holdResult(2 * int(*g)) // Scores, and lists that have grown, take as much again.
 }
 
 // memberPlaces is the end of the range of members' places.

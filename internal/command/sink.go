@@ -25,6 +25,18 @@ func (r *Request) SpillTo(sink Sink) { r.sink = sink }
 // Torn reports whether the last read failed after a part of its reply had been spilled. The rest is then worthless.
 func (r *Request) Torn() bool { return r.execution != nil && r.execution.torn }
 
+// Keeps returns about how much memory a read holds while its sink has a piece, besides that piece.
+func (r *Request) Keeps() int { return r.execution.result + recordsKept(len(r.Keys())) }
+
+// KeepsResult reports whether much of that is a result which was made whole.
+func (r *Request) KeepsResult() bool { return r.execution.result > pieceSize }
+
+// recordsKept is about what a state keeps of so many keys.
+func recordsKept(keys int) int { return min(keys, 1024) * 4 << 10 }
+
+// holdResult must come before the spilling of a result that takes so much memory.
+func (x *execution) holdResult(bytes int) { x.result = max(x.result, bytes) }
+
 var errSinkClosed = errors.New("ERR the reply is no longer wanted")
 
 // spill follows each item of a reply that may be long, and returns what to append the next to.

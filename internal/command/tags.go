@@ -94,16 +94,23 @@ func tagExport(x *execution, c call, _ Protocol, out []byte) []byte {
 		}
 		if size += len(key); size > maxPageSize {
 			x.fail(errTooManyKeys)
+		} else if size > pieceSize {
+			x.takeLong()
 		}
 		return x.err == nil
 	})
+	if x.err != nil {
+		return out
+	}
+	const overhead = 48
+	x.holdResult(size + overhead*len(keys) + recordsKept(len(keys)))
 	slices.SortFunc(keys, func(a, b []byte) int { return bytes.Compare(a[keyPrefixLen:], b[keyPrefixLen:]) })
 
 	// The reply starts with the number of its commands, and may be too large to hold. So they are made twice.
 	size = 0
 	count := x.export(keys, nil, func(commands []byte) []byte {
-		if size += len(commands); size > pieceSize && x.sink != nil && !x.sink.MayTakeLong() {
-			x.fail(errSinkClosed)
+		if size += len(commands); size > pieceSize {
+			x.takeLong()
 		}
 		return commands[:0]
 	}).count
@@ -114,6 +121,9 @@ func tagExport(x *execution, c call, _ Protocol, out []byte) []byte {
 func (x *execution) export(keys [][]byte, out []byte, afterEach func(out []byte) []byte) changeList {
 	changes := changeList{out: out, wholeKeys: true, afterEach: afterEach}
 	for _, key := range keys {
+		if x.err != nil {
+			break
+		}
 		each := func(from byte, use func(op kv.Op) (more bool)) {
 			x.state.Fields(key, []byte{from}, func(field, value []byte) bool {
 				return x.err == nil && use(kv.Op{Kind: kv.Put, Key: key, Field: field, Value: value})

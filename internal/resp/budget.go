@@ -29,7 +29,7 @@ type Budget struct {
 	Relays       *wait.Semaphore // likewise, those that come from another node
 	Streams      *wait.Semaphore // what streamed reads keep between their pieces
 	BriefStreams *wait.Semaphore // likewise, for those of a few pieces, while longer ones have used up that part
-	Scripts      *wait.Semaphore // likewise, for those of scripts, which keep their whole reply
+	Results      *wait.Semaphore // likewise, for those that keep a whole result, such as a script's or a union
 	Queued       Pool            // requests under way, and replies that wait for earlier ones
 	Unread       Pool            // replies that the client has yet to read
 
@@ -52,7 +52,7 @@ func NewBudget(logger *slog.Logger) *Budget {
 		Words:        [...]*wait.Semaphore{wait.NewSemaphore(32 << 20), wait.NewSemaphore(32 << 20), wait.NewSemaphore(32 << 20)},
 		Transactions: wait.NewSemaphore(38 << 20), Overdraft: wait.NewSemaphore(1),
 		Replies: wait.NewSemaphore(48 << 20), Relays: wait.NewSemaphore(48 << 20),
-		Streams: wait.NewSemaphore(32 << 20), BriefStreams: wait.NewSemaphore(8 << 20), Scripts: wait.NewSemaphore(48 << 20),
+		Streams: wait.NewSemaphore(32 << 20), BriefStreams: wait.NewSemaphore(8 << 20), Results: wait.NewSemaphore(48 << 20),
 		Queued: Pool{size: 64 << 20}, Unread: Pool{size: 128 << 20}, logger: logger,
 	}
 }
@@ -86,7 +86,7 @@ func (p *Pool) Free() int64 { return p.size - p.Used.Load() }
 func (b *Budget) short() bool {
 	return b.Openings.Contended() || b.Requests.Contended() || slices.ContainsFunc(b.Words[:], (*wait.Semaphore).Contended) ||
 		b.Transactions.Contended() || b.Replies.Contended() ||
-		b.Relays.Contended() || b.Streams.Contended() || b.BriefStreams.Contended() || b.Scripts.Contended() ||
+		b.Relays.Contended() || b.Streams.Contended() || b.BriefStreams.Contended() || b.Results.Contended() ||
 		b.Queued.Free() < b.Queued.size/4 || b.Unread.Free() < b.Unread.size/4
 }
 
@@ -103,9 +103,10 @@ type stallTimer struct {
 	conn   net.Conn
 	what   string
 
-	mu    sync.Mutex
-	since time.Time // zero while the node is not waiting for the client
-	timer *time.Timer
+	mu          sync.Mutex
+	since       time.Time // zero while the node is not waiting for the client
+	onlyIfShort bool
+	timer       *time.Timer
 }
 
 // newStallTimer returns a timer that is not running. what is for the log.
@@ -114,10 +115,15 @@ func (b *Budget) newStallTimer(conn net.Conn, what string) *stallTimer {
 }
 
 // Start says that the node is waiting for the client, which last made progress at the given time.
-func (t *stallTimer) Start(since time.Time) {
+func (t *stallTimer) Start(since time.Time) { t.start(since, false) }
+
+// StartIfShort is Start for a client that has a right to wait, for as long as nobody needs its memory.
+func (t *stallTimer) StartIfShort(since time.Time) { t.start(since, true) }
+
+func (t *stallTimer) start(since time.Time, onlyIfShort bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.since = since
+	t.since, t.onlyIfShort = since, onlyIfShort
 	if t.timer == nil {
 		t.timer = time.AfterFunc(time.Until(since.Add(StallLimitWhenShort)), t.check)
 	}
@@ -136,7 +142,7 @@ func (t *stallTimer) check() {
 	switch stalled := time.Since(t.since); {
 	case t.since.IsZero():
 		t.timer = nil
-	case stalled >= StallLimit || stalled >= StallLimitWhenShort && t.budget.short():
+	case stalled >= StallLimit && !t.onlyIfShort || stalled >= StallLimitWhenShort && t.budget.short():
 		t.budget.Stalled.Add(1)
 		t.budget.logger.Warn("cut off a client that has stopped "+t.what, "client", t.conn.RemoteAddr(), "for", stalled.Round(time.Millisecond))
 		go t.conn.Close() // Under TLS this may wait for the other side.

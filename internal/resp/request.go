@@ -135,31 +135,38 @@ func (r *RequestReader) claimMemory() bool {
 		r.endTransaction()
 		return r.request.Cover(r.most)
 	}
-	r.request.Release()
 	need := r.Retained + 2*Small
 	if r.Buffered() >= Small {
 		need = r.Retained + r.most
 	}
 	if r.overdraft.Held() > 0 || r.transaction.Held() >= need {
+		r.request.Release()
 		return true
 	}
 	// A transaction cannot let go of what it has. Without the overdraft, they could all wait for each other.
 	if !r.transaction.Take(need-r.transaction.Held()) && !r.overdraft.Take(1) {
 		return false
 	}
+	r.request.Release() // Until now it has covered what the session keeps of a WATCH.
 	r.transaction.Withdraw()
 	r.overdraft.Withdraw()
 	return true
 }
 
-// Rest is Pause for a caller that may read no more for hours. It follows a whole request, outside any transaction,
+// Rest is Pause for a caller that may read no more for hours. It follows a whole request, outside any MULTI,
 // and invalidates that request's words. The claims of earlier requests end now, since others may be waiting for them.
+// If much is Retained they have to last, and until the next Pause the client is cut off should others need that memory.
 func (r *RequestReader) Rest() {
 	r.Pause()
 	if cap(r.data) > Small && r.Buffered() <= Small {
 		r.data, r.start, r.words = append(make([]byte, 0, Small), r.unread()...), 0, nil
 	}
 	r.parsed.Release()
+	if r.Retained >= r.budget.allowance() && r.request.Held()+r.opening.Held()+r.transaction.Held()+r.overdraft.Held() > 0 {
+		r.movedAt = time.Now()
+		r.stall.StartIfShort(r.movedAt)
+		return
+	}
 	r.request.Release()
 	r.opening.Release()
 	r.endTransaction()

@@ -73,6 +73,7 @@ func (c *conn) block(request pipeline.Request) error {
 		relative: wait.IsRelative(), until: c.server.node.Uptime() + wait.Timeout,
 	}
 	c.blocked.look()
+	c.requests.Retained = c.session.Retained()
 	c.requests.Rest() // The look has ended the gathering of reads, so none of them still lies in the input.
 	return nil
 }
@@ -106,6 +107,7 @@ func (c *conn) stillBlocked() (bool, error) {
 func (c *conn) unblock() {
 	if b := c.blocked; b != nil {
 		b.alarm.Stop()
+		c.requests.Pause()
 		c.server.Wakes.Remove(b.waiter)
 		c.blocked, c.meter.Blocked = nil, false
 		c.meter.Publish()

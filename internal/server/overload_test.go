@@ -95,7 +95,7 @@ func (c *cluster) wantNothingHeld() {
 
 func free(b *resp.Budget) []int {
 	parts := []int{int(b.Queued.Free()), int(b.Unread.Free())}
-	for _, memory := range []*wait.Semaphore{b.Openings, b.Requests, b.Words[0], b.Words[1], b.Words[2], b.Transactions, b.Overdraft, b.Replies, b.Relays, b.Streams, b.BriefStreams, b.Scripts} {
+	for _, memory := range []*wait.Semaphore{b.Openings, b.Requests, b.Words[0], b.Words[1], b.Words[2], b.Transactions, b.Overdraft, b.Replies, b.Relays, b.Streams, b.BriefStreams, b.Results} {
 		parts = append(parts, memory.Free())
 	}
 	return parts

@@ -55,6 +55,8 @@ type Options struct {
 	Zone    string // as its clients are told, or ""
 	Backend backend.Backend
 	Logger  *slog.Logger
+	// Store, if set, is kept from being pinned by clients that read slowly.
+	Store pipeline.Store
 	// MaxClients limits the connections on the client ports together. The default is their share of the open files.
 	MaxClients int
 	// WriteWindow is how many bytes of writes busy clients may have under way together. The default is throttle.WriteWindow.
@@ -102,7 +104,7 @@ func New(options Options) *Server {
 		Options: options,
 		Wakes:   wake.NewBoard(node, options.DialWakes),
 		node:    node,
-		shared:  pipeline.NewShared(node, cmp.Or(options.WriteWindow, throttle.WriteWindow), options.Logger),
+		shared:  pipeline.NewShared(node, options.Store, cmp.Or(options.WriteWindow, throttle.WriteWindow), options.Logger),
 		conns:   map[*conn]struct{}{},
 		closed:  traffic.NewStats(),
 

@@ -29,6 +29,8 @@ var (
 func (s *Store) Purge(ctx context.Context) error {
 	s.purging.Lock()
 	defer s.purging.Unlock()
+	s.space.inPurge.Store(true)
+	defer s.space.inPurge.Store(false)
 	damage := s.Damage()
 	if len(damage.Chains) > 0 {
 		return errDamagedInPurge

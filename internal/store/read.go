@@ -42,6 +42,7 @@ type Reading struct {
 	fetchedFrom *engine.Reader
 
 	onlyTables      bool // see maxKeysUnderLock and Keys
+	fixedBefore     int  // the sources that it had when onlyTables was set
 	sweeping        bool
 	peeking, missed bool
 	badValue        error
@@ -150,6 +151,9 @@ func (r *Reading) find(key []byte) *source {
 }
 
 func (r *Reading) add(key []byte) *source {
+	if r.onlyTables && len(r.sources) == r.fixedBefore+maxKeysUnderLock { // The tables would show those keys the same again.
+		r.sources, r.byKey = slices.Clone(r.sources[:r.fixedBefore]), nil
+	}
 	r.sources = append(r.sources, source{key: r.copy(key)})
 	if len(r.sources) > fewLookups {
 		if r.byKey == nil {
@@ -165,6 +169,9 @@ func (r *Reading) add(key []byte) *source {
 func (r *Reading) copy(b []byte) []byte {
 	if len(r.copies) >= maxCopiedBytes {
 		return bytes.Clone(b)
+	}
+	if len(r.copies) > maxPooledBytes && len(r.copies)+len(b) > cap(r.copies) { // Sources keep each outgrown buffer alive.
+		r.copies = slices.Grow(r.copies, min(3*len(r.copies), maxCopiedBytes-len(r.copies))+len(b))
 	}
 	r.copies = append(r.copies, b...)
 	return r.copies[len(r.copies)-len(b) : len(r.copies) : len(r.copies)]
@@ -244,6 +251,7 @@ func (r *Reading) pinTables() *engine.Reader {
 	if !r.onlyTables || len(r.tables) == 0 {
 		tables, epoch := r.chain.readApplied()
 		r.tables, r.epoch, r.onlyTables = append(r.tables, tables), epoch, true
+		r.fixedBefore = len(r.sources)
 	}
 	return r.tables[len(r.tables)-1]
 }

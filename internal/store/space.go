@@ -29,6 +29,8 @@ type Space struct {
 	Size, Free int64
 	// Reserve is how much has to be free for the store to take more data.
 	Reserve int64
+
+	forSpools int64 // the part of the reserve that spools may take
 }
 
 // unknownSpace stands in for a file system that does not say.
@@ -43,7 +45,7 @@ func (o Options) measureSpace() Space {
 	// Deletes may yet fill both the log and the feed. On a tiny disk the writes on their
 	// way need more than that, and on a huge one a sweep's moves do.
 	reserve := max(2*usualLogBytes(size), min(size/4, maxArrivingBytes), size/100)
-	return Space{Size: size, Free: int64(usage.AvailBytes), Reserve: reserve}
+	return Space{Size: size, Free: int64(usage.AvailBytes), Reserve: reserve, forSpools: reserve / 4}
 }
 
 // usualLogBytes is the size of the log, and of the feed, on a disk of this size.
@@ -64,6 +66,8 @@ type space struct {
 	exhausted  atomic.Bool
 	outOfRoom  atomic.Bool
 	logged     atomic.Int64 // bytes, since the last look
+	inPurge    atomic.Bool
+	spools     spools
 
 	mu   sync.Mutex
 	last Space
@@ -100,6 +104,7 @@ func (s *Store) lookAtSpace() Space {
 	_, unflushed := s.engine.Usage()
 	unflushed += s.writeBacks.bytes.Load()
 	now.Reserve += s.engine.Needs(s.writeBacks.bytes.Load())
+	now.Reserve -= min(s.space.spools.bytes.Load(), now.forSpools)
 	s.space.last = now
 	s.space.exhausted.Store(now.Free < now.Reserve/2)
 	s.space.outOfRoom.Store(now.Free-unflushed < max(now.Reserve/8, min(now.Reserve/4, minRoomBytes)))
@@ -170,7 +175,7 @@ func (s *Store) reclaimWhenDue(ctx context.Context) {
 		s.log.Trim()
 		tables, _ := s.engine.Usage()
 		due := s.replacedBytes.Load() > max(tables/2, worthwhile) || s.NearlyFull() && applied != compacted
-		if due && !s.loading.Load() && s.roomToFlush() {
+		if due && !s.loading.Load() && s.roomToFlush() && s.roomToCompact() {
 			s.replacedBytes.Store(0)
 			s.writeBackAll()
 			s.engine.Compact(ctx)

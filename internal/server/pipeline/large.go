@@ -1,14 +1,14 @@
 package pipeline
 
 import (
-	"iter"
 	"sync"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/lane"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // pieceRoom is what making a piece takes: one that ends in the largest value, and the store's copy of that value.
@@ -19,14 +19,8 @@ const (
 	errTorn    chain.TryAgain = "the read failed part of the way through its reply"
 )
 
-// stream is a large read. Its reply goes out piece by piece, each made when the client has room for it. Most have only one.
-// The read is a coroutine that keeps its state open, so all pieces are of one instant.
-// Each piece takes its own turn at the memory for replies, so a slow client holds up others for one piece at most.
-type stream struct {
-	next  func() (step, bool)
-	stop  func()
-	spill func(piece []byte) bool // set while the read runs
-}
+// restingSize is about what a stream keeps between its pieces, besides its request's Keeps.
+const restingSize = 4 * resp.Small
 
 // length is what is known of a stream's. It is measured only if the stream would have to wait for others to end,
 // which for a long one and a slow client may take hours. A brief one then waits only for other brief ones.
@@ -37,22 +31,10 @@ const (
 	toBeMeasured
 	brief // of up to maxBrief
 	long
+	madeWhole // It keeps a result in memory, as a script or a union does.
 
 	maxBrief = 8 << 20
 )
-
-// measure makes the reply and throws it away, until it has turned out to be long.
-func (c *call) measure(state kv.Reader, scratch []byte) length {
-	size, result := 0, brief
-	c.stream.spill = func(piece []byte) bool {
-		if size += len(piece); size > maxBrief || len(piece) < resp.Small { // A short piece has taken much reading.
-			result = long
-		}
-		return result == brief
-	}
-	c.request.Read(state, c.replica, c.protocol, scratch)
-	return result
-}
 
 // A firstPiece has room for most large replies. Growing a buffer for each, and collecting it, took a fifth of their time.
 type firstPiece [command.MaxValue + resp.Small]byte
@@ -67,77 +49,52 @@ func (c *call) freeReply() {
 	c.reply = nil
 }
 
-// streamSize is about what a stream keeps between its pieces: its buffers, and the store's copy of each key's record.
-func (c *call) streamSize() int { return 4*resp.Small + min(len(c.Keys()), 1024)*4<<10 }
+// These methods make a call the command.Sink of a read that is not a stream. If it needs one, it has outgrown its room.
 
-// Spill makes a call a command.Sink. Unless it runs as a large read, it has outgrown its room.
-func (c *call) Spill(piece []byte) bool {
-	return c.MayTakeLong() && c.stream.spill(piece)
-}
+func (c *call) Spill([]byte) bool { return c.MayTakeLong() }
+func (c *call) IsFar() bool       { return false }
 
-// MayTakeLong is true of a large read, which runs outside the event loop, with memory set aside for it.
 func (c *call) MayTakeLong() bool {
-	c.outgrown = c.stream.spill == nil
-	return !c.outgrown
+	c.outgrown = true
+	return false
 }
-
-// IsFar is true of a stream for another node, if that may be in another region. Its credit covers a piece of a MiB.
-func (c *call) IsFar() bool { return c.pipeline.conn.FromNode && c.pipeline.node.Timing().Distant() }
 
 // readPiece takes a streamed read one piece further.
+// Each piece takes its own turn at the memory for replies, so a slow client holds up others for one piece at most.
 func (c *call) readPiece() {
-	if c.stream.next == nil {
-		c.stream.next, c.stream.stop = iter.Pull(c.pieces)
+	if c.stream == nil {
+		c.stream = newStream(c)
+		c.request.SpillTo(c.stream)
 	}
-	if next, more := c.stream.next(); more {
-		c.step = next
-	} else {
-		c.stream = stream{}
+	next := c.stream.take()
+	c.reply, c.step = next.data, next.step
+	switch {
+	case c.begun:
+	case c.step != sendPiece:
+		c.endLarge()
+	case c.open == nil: // A claim that has waited its turn would lose that by asking for more.
+		c.length, c.keeps = c.stream.length, int(c.stream.kept.Load())
+		if c.request.KeepsResult() { // Measuring it would not shorten its wait.
+			c.length = madeWhole
+		}
 	}
 }
 
-// pieces leaves each piece as the call's reply, and yields after all but the last.
-func (c *call) pieces(yield func(step) bool) {
-	state := c.replica.State(c.Keys()...)
-	defer state.Close()
-	first := firstPieces.Get().(*firstPiece)[:0]
-	if c.length == toBeMeasured {
-		c.length = c.measure(state, first)
+// partFor returns the part of the budget for a call's stream.
+func (p *Pipeline) partFor(c *call) *wait.Semaphore {
+	switch c.length {
+	case madeWhole:
+		return p.shared.Budget.Results
+	case brief:
+		return p.shared.Budget.BriefStreams
 	}
-	// The state's instant is fixed by the time of the first piece, so the lease matters only until then (R1).
-	confirmed, begun := false, false
-	trusted := func() bool {
-		confirmed = confirmed || c.replica.Confirm(c.ticket)
-		return confirmed && state.Err() == nil
-	}
-	c.stream.spill = func(piece []byte) bool {
-		ok := trusted()
-		begun, c.reply = begun || ok, piece
-		return ok && yield(sendPiece)
-	}
-	c.reply = c.request.Read(state, c.replica, c.protocol, first)
-	switch {
-	case trusted() && !c.request.Torn():
-		c.step = answered
-	case begun:
-		c.step = torn
-	case state.Err() != nil:
-		c.step = awaitRepair
-	default:
-		c.step = awaitLease
-	}
+	return p.shared.Budget.Streams
 }
 
 // keepOpen gets a read whose reply has turned out to need more pieces the memory that it keeps between them.
 // It must not hold its piece while it waits for other streams to end, so then it starts again when they have.
 func (p *Pipeline) keepOpen(c *call) bool {
-	memory, size := p.shared.Budget.Streams, c.streamSize()
-	if len(c.request.Sources()) > 0 { // A script's reply is made whole. Measuring it would not shorten its wait.
-		memory, size, c.length = p.shared.Budget.Scripts, size+command.MaxWriteReply, brief
-	} else if c.length == brief {
-		memory = p.shared.Budget.BriefStreams
-	}
-	if p.claim(c, &c.open, memory, size) {
+	if c.begun || p.claim(c, &c.open, p.partFor(c), restingSize+c.keeps) {
 		return true
 	}
 	if c.length == unmeasured {
@@ -170,18 +127,26 @@ func (p *Pipeline) sendPiece(c *call) {
 	p.endClaim(c.claim, len(c.reply))
 	c.sent += len(c.reply)
 	c.freeReply()
+	if s := c.stream; s != nil && !c.begun {
+		s.openedAt, s.part, s.claim = time.Now(), p.partFor(c), c.open
+		c.open = nil
+		p.shared.spooler.add(s)
+	}
 	c.claim, c.begun = nil, true
 }
 
 // endLarge frees what a call has held for a large reply, but for its claim.
 func (c *call) endLarge() {
-	if c.stream.stop != nil {
-		c.stream.stop()
+	if c.stream != nil && c.begun {
+		c.pipeline.shared.spooler.remove(c.stream)
+	} else if c.stream != nil {
+		c.stream.close()
+		c.request.SpillTo(c)
 	}
 	if c.far != nil {
 		c.far.Drop()
 	}
-	c.stream, c.far = stream{}, nil
+	c.stream, c.far = nil, nil
 }
 
 // relay is the forwarding node's side of a paused call. It passes on the piece

@@ -59,6 +59,20 @@ func (s *Store) BeingRead() bool {
 	return s.era.Load().hasReaders() || slices.ContainsFunc(s.endedEras, (*era).hasReaders)
 }
 
+// PinnedBytes returns the size of the retired files that a Pin keeps.
+func (s *Store) PinnedBytes() (bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if first := slices.IndexFunc(s.endedEras, (*era).hasReaders); first >= 0 {
+		for _, e := range s.endedEras[first:] {
+			for _, f := range e.retired {
+				bytes += f.size
+			}
+		}
+	}
+	return bytes
+}
+
 // PinPresent lets its caller follow the Refs that are in use now, until it calls release.
 func (s *Store) PinPresent() (release func()) {
 	s.mu.Lock()

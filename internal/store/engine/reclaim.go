@@ -59,6 +59,12 @@ func (e *Engine) Measure() {
 	e.usage.compacted.Store(metrics.Compact.InProgressBytes)
 }
 
+// Pinned returns the bytes of the replaced tables that open Readers keep, and whether they keep more than one flushed memtable.
+func (e *Engine) Pinned() (tables int64, muchMemory bool) {
+	metrics := e.db.Metrics()
+	return int64(metrics.Table.ZombieSize), metrics.MemTable.ZombieSize > 2*memTableBytes // Pebble itself keeps one, to use again.
+}
+
 // compactStepBytes bounds the room that Compact takes before it frees any.
 const compactStepBytes = 256 << 20
 
