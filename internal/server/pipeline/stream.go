@@ -34,13 +34,14 @@ type stream struct {
 	spooled  atomic.Int64    // the bytes that have gone to the spool
 	ended    atomic.Bool     // The state is closed.
 
-	mu    sync.Mutex
-	claim *wait.Claim // on part
-	next  func() (piece, bool)
-	stop  func()
-	spill func(data []byte) bool
-	spool kv.Spool // has the pieces that were made ahead, if any were
-	last  piece    // follows those, once the read has ended
+	mu     sync.Mutex
+	claim  *wait.Claim // on part
+	resume func() (struct{}, bool)
+	made   []byte // by the latest resume. A coroutine would keep what it has yielded alive.
+	stop   func()
+	spill  func(data []byte) bool
+	spool  kv.Spool // has the pieces that were made ahead, if any were
+	last   piece    // follows those, once the read has ended
 }
 
 // piece is a part of a reply, and what its call does next: sendPiece, unless it is the last.
@@ -53,7 +54,7 @@ func newStream(c *call) *stream {
 	p := c.pipeline
 	s := &stream{request: &c.request, replica: c.replica, ticket: c.ticket, protocol: c.protocol, length: c.length,
 		far: p.conn.FromNode && p.node.Timing().Distant()}
-	s.next, s.stop = iter.Pull(s.pieces)
+	s.resume, s.stop = iter.Pull(s.pieces)
 	return s
 }
 
@@ -67,8 +68,8 @@ func (s *stream) MayTakeLong() bool { return true }
 // IsFar is true of a stream for another node, if that may be in another region. Its credit covers a piece of a MiB.
 func (s *stream) IsFar() bool { return s.far }
 
-// pieces yields all pieces but the last, which it leaves in s.last.
-func (s *stream) pieces(yield func(piece) bool) {
+// pieces yields after all pieces but the last, which it leaves in s.last.
+func (s *stream) pieces(yield func(struct{}) bool) {
 	state := s.replica.State(s.request.Keys()...)
 	defer state.Close()
 	first := firstPieces.Get().(*firstPiece)[:0]
@@ -85,7 +86,8 @@ func (s *stream) pieces(yield func(piece) bool) {
 		ok := trusted()
 		begun = begun || ok
 		s.kept.Store(int64(s.request.Keeps()))
-		return ok && yield(piece{data, sendPiece})
+		s.made = data
+		return ok && yield(struct{}{})
 	}
 	switch end := s.request.Read(state, s.replica, s.protocol, first); {
 	case trusted() && !s.request.Torn():
@@ -112,6 +114,15 @@ func (s *stream) measure(state kv.Reader, scratch []byte) length {
 	return result
 }
 
+// next makes a piece, unless only the last is left.
+func (s *stream) next() (data []byte, more bool) {
+	if _, more = s.resume(); !more {
+		s.noteEnd()
+	}
+	data, s.made = s.made, nil
+	return data, more
+}
+
 // take returns the next piece for the client.
 func (s *stream) take() piece {
 	s.mu.Lock()
@@ -125,13 +136,12 @@ func (s *stream) take() piece {
 	}
 	made, more := s.next()
 	if !more {
-		s.noteEnd()
 		return s.last
 	}
 	if s.claim != nil { // The spooler may make the next piece in the same buffer, before this one has been sent.
-		made.data = bytes.Clone(made.data)
+		made = bytes.Clone(made)
 	}
-	return made
+	return piece{made, sendPiece}
 }
 
 // makeAhead puts one more piece in the spool, and returns its size.
@@ -148,14 +158,13 @@ func (s *stream) makeAhead(store Store) (size int, err error) {
 	}
 	made, more := s.next()
 	if !more {
-		s.noteEnd()
 		return 0, nil
 	}
-	s.spooled.Add(int64(len(made.data)))
-	if err = s.spool.Push(made.data); err != nil {
+	s.spooled.Add(int64(len(made)))
+	if err = s.spool.Push(made); err != nil {
 		s.dropRest() // No later piece may be taken without this one.
 	}
-	return len(made.data), err
+	return len(made), err
 }
 
 func (s *stream) noteEnd() {
