@@ -44,6 +44,5 @@ It now has a connection of its own, to the same port. Putting it at the front of
 
 ## Left open
 
-- A link gives a whole batch 3 s, however well it flows, and then drops the rest. So a network that is overloaded enough commits nothing until the load falls, as in `07516e4a`.
 - A node forgets its jammed links when it restarts. If only its own packets are lost, it can rejoin, and stop its chains for a few seconds once more.
 - If every link loses large packets, no group of members is sound, and M2 shrinks a stalled chain as it would if they were all cut.

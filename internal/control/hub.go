@@ -20,6 +20,9 @@ const coalescePerNode = 250 * time.Microsecond
 // reportWithin is how long a leader counts a node that opens streams and gets no report through. It is ample for a busy one.
 const reportWithin = 8 * time.Second
 
+// A follower is sent no reports, so it cannot see such a link mend. It counts the node again after forgiveAfter.
+const forgiveAfter = 10 * time.Minute
+
 // HubOptions connect a Hub to its manager.
 type HubOptions struct {
 	// OnReport is called when a report has changed. It must not block.
@@ -45,8 +48,9 @@ type Hub struct {
 	updates            map[updateKind][]byte // encoded messages
 	subscribers        map[string]*subscriber
 	heard              map[string]Heard
-	owesReport         map[string]time.Time // since when, for each node that has opened a stream in this term and not reported since
-	askedAt            time.Time            // of the last nearbyQuestion
+	owesReport         map[string]time.Time // since when, for each node that has opened a stream in this manager's last term as leader and not reported since
+	ledUntil           time.Time
+	askedAt            time.Time // of the last nearbyQuestion
 	flushDue           bool
 	doubting, introDue bool
 }
@@ -82,8 +86,12 @@ func NewHub(options HubOptions) *Hub {
 func (h *Hub) Lead(term uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if term != 0 || h.term != 0 && !h.missesReports() {
+		clear(h.owesReport)
+	} else if h.term != 0 {
+		h.ledUntil = time.Now()
+	}
 	h.term = term
-	clear(h.owesReport)
 	clear(h.updates)
 	for _, sub := range h.subscribers {
 		sub.due.Wake()
@@ -190,9 +198,13 @@ func (h *Hub) Heard() []Heard {
 
 // Connected counts the nodes that have a stream open. Each keeps one to every manager, leading or not.
 // A leader leaves out those whose reports do not arrive, since a stream opens even on a link that loses all large packets.
+// It still does once it follows, or the lead would go round and round.
 func (h *Hub) Connected() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.term == 0 && time.Since(h.ledUntil) > forgiveAfter {
+		clear(h.owesReport)
+	}
 	count := 0
 	for name := range h.subscribers {
 		if since, owes := h.owesReport[name]; !owes || time.Since(since) < reportWithin {
@@ -200,6 +212,15 @@ func (h *Hub) Connected() int {
 		}
 	}
 	return count
+}
+
+func (h *Hub) missesReports() bool {
+	for _, since := range h.owesReport {
+		if time.Since(since) >= reportWithin {
+			return true
+		}
+	}
+	return false
 }
 
 // Locate returns the address that a node gave when it opened its stream, or "" if it has none open.

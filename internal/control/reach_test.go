@@ -29,6 +29,12 @@ func TestALeaderCountsOnlyNodesWhoseReportsArrive(t *testing.T) {
 		hub.Lead(1)
 		expectAfterRedials(3, 1, "a leader with a slow node")
 		expectAfterRedials(3, 0, "a leader that gets no report")
+		hub.Lead(0)
+		expectAfterRedials(10, 0, "a follower that got no report while it led")
+		time.Sleep(forgiveAfter)
+		expectAfterRedials(0, 1, "that follower, much later,")
+		hub.Lead(2)
+		expectAfterRedials(6, 0, "a leader that again gets no report")
 		if err := hub.receive(sub, fromNode{Report: []byte("{}"), Watch: true}); err != nil {
 			t.Fatal(err)
 		}

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -224,7 +225,8 @@ type fakeNode struct {
 	info    view.NodeInfo
 	session *control.Session
 	witness *control.Witness
-	stuck   atomic.Bool // its copies stay half done
+	stuck   atomic.Bool       // its copies stay half done
+	network transport.Network // if it is not plain TCP
 
 	mu     sync.Mutex
 	latest *view.Map
@@ -254,7 +256,7 @@ func (c *cluster) startNode(n *fakeNode) {
 		told = m.Version
 		return n.onMap(m)
 	}
-	n.session = control.NewSession(control.SessionOptions{Managers: c.addrs(), Network: transport.TCP{},
+	n.session = control.NewSession(control.SessionOptions{Managers: c.addrs(), Network: cmp.Or[transport.Network](n.network, transport.TCP{}),
 		Logger: c.logger(name), Report: n.report, OnMap: onMap, Traffic: func() control.Traffic {
 			return control.Traffic{Reads: 800, DiskReads: 20, Keys: 111, Disk: control.Disk{FreeBytes: 7e9, SizeBytes: 9e9},
 				HotKeys: []control.HotKey{{Key: "<img src=x>", Rate: 1}}}

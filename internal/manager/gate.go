@@ -255,6 +255,9 @@ func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *r
 		if err == nil && reply.Term == request.Term {
 			g.manager.majority.followed(id, request.Term, ticket)
 			g.stalemate.answered(id)
+			if reply.Success && !isHeartbeat(request) {
+				g.manager.majority.logsHeld.Store(id, heldLog{request.PrevLogEntry + uint64(len(request.Entries)), time.Now()})
+			}
 		}
 		return err
 	})
@@ -325,8 +328,4 @@ func (g *gate) asksAgain(id raft.ServerID, request *raft.RequestPreVoteRequest, 
 	newest, _ := g.preVotes.Load(id)
 	r := g.manager.raft.Load()
 	return newest == request && r != nil && r.State() == raft.Candidate
-}
-
-func (g *gate) TimeoutNow(id raft.ServerID, to raft.ServerAddress, request *raft.TimeoutNowRequest, reply *raft.TimeoutNowResponse) error {
-	return g.attempt(request, func() error { return g.NetworkTransport.TimeoutNow(id, to, request, reply) })
 }

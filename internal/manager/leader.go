@@ -126,21 +126,6 @@ func (m *manager) chooseWitnesses(s *state, v sight) []string {
 	return next
 }
 
-// watchReach hands the lead over if this manager is cut off from nodes that another is not (M7).
-func (m *manager) watchReach(ctx context.Context, r *raft.Raft) {
-	var handover plan.Handover
-	for wait.Sleep(ctx, managerRefresh) {
-		var to string
-		ours, theirs := m.hub.Connected(), m.noteReplicator.nodesOfOthers()
-		m.observer.look(func(s *state, v sight) { to = handover.To(s.Plan, v.seen, ours, theirs, v.now) })
-		if to != "" {
-			m.Logger.Warn("handing the lead to a manager that reaches more nodes", "manager", to, "its_nodes", theirs[to], "our_nodes", ours)
-			await(ctx, r.LeadershipTransferToServer(raft.ServerID(to), raft.ServerAddress(to)))
-			handover = plan.Handover{} // If that failed, wait as long before the next try.
-		}
-	}
-}
-
 func (m *manager) announce(term uint64) {
 	m.observer.lead(term)
 	m.majority.lead(term)

@@ -22,6 +22,8 @@ const majorityGap = time.Millisecond
 // that left before it was called. So each request takes a ticket as it leaves,
 // and only answers to tickets later than the question count.
 type majority struct {
+	logsHeld sync.Map // a heldLog for each follower
+
 	needed  int // followers
 	tickets atomic.Uint64
 	asked   wait.Signal

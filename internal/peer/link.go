@@ -3,6 +3,7 @@ package peer
 import (
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -194,13 +195,17 @@ func (l *link) write(socket net.Conn) error {
 	return l.finishBatch(socket)
 }
 
+// finishBatch goes on for as long as the socket takes anything. An entry that is cut off would only be sent again from its start.
 func (l *link) finishBatch(socket net.Conn) error {
 	if l.written == len(l.batch) {
 		return nil
 	}
-	socket.SetWriteDeadline(time.Now().Add(writeTimeout))
 	defer socket.SetWriteDeadline(time.Time{})
-	n, err := socket.Write(l.batch[l.written:])
-	l.written += n
-	return err
+	for {
+		socket.SetWriteDeadline(time.Now().Add(writeTimeout))
+		n, err := socket.Write(l.batch[l.written:])
+		if l.written += n; n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+	}
 }

@@ -7,6 +7,6 @@ Scripts: `pulse_leader_with_wrong_mtu_still_leads`. **Fixed.**
 - **Cause.** The reports of the death were large, so the leader never had them, and had no entry waiting to commit. M7 compared open streams, and a stream opens with small packets.
 - **Fix.** A leader no longer counts a node that opened a stream 8 s ago and has got no report through since, on that stream or a later one. M7 then moves the lead.
   Counting only the nodes that have reported was rejected by reasoning: followers get no reports, so a busy new leader would look worse than they do.
-  Not mended: once it follows, that manager counts all its streams again. If the new leader is also cut off from a node, it may hand the lead back.
+  At first it counted all its streams again once it followed, and [the lead went round](hour_one_bad_node_keeps_lead_moving.md).
 - **Test.** `TestALeaderCountsOnlyNodesWhoseReportsArrive` in `internal/control`.
 - **Cost.** None while reports arrive. Under this fault a failover takes over ten seconds.
