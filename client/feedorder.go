@@ -26,7 +26,14 @@ type ahead struct {
 	epoch view.Epoch
 	whole bool // the chain had no hand-over before the cursor that was asked about
 	asked time.Time
+
+	unrelated chainSet // no slot can have come from these
 }
+
+// chainSet has a bit for each chain, lowest first.
+type chainSet string
+
+func (s chainSet) has(chain int) bool { return chain/8 < len(s) && s[chain/8]>>(chain%8)&1 == 1 }
 
 // lookout has the latest that is known of what lies ahead in one chain's feed.
 type lookout struct {
@@ -39,6 +46,7 @@ type hold struct {
 	after  entryRef
 	epoch  view.Epoch // 0 if only after is known
 	chains int        // if not 0, it waits for all of so many, and not only for that of after
+	except chainSet
 }
 
 func positionOf(cursor Cursor) (at view.Position) {
@@ -77,7 +85,7 @@ func (f *follower) holdOf(ctx context.Context, page *routedPage, cursor Cursor) 
 		}
 		cursor = start.at
 		if !start.whole {
-			h.chains = page.Chains
+			h.chains, h.except = page.Chains, start.unrelated
 		}
 	}
 	if h == (hold{}) {
@@ -102,7 +110,7 @@ func (f *follower) await(ctx context.Context, chain int, h hold) (waited bool) {
 		other, end = h.after.chain, h.after.chain+1
 	}
 	for rest := minPoll; other < end && ctx.Err() == nil; {
-		if other == chain || f.isClear(ctx, other, h, since) {
+		if other == chain || h.except.has(other) || f.isClear(ctx, other, h, since) {
 			other++
 		} else {
 			wait.Sleep(ctx, rest)
@@ -165,10 +173,13 @@ func (f *follower) askAhead(ctx context.Context, key string, chain int, cursor C
 	}
 	var p parser
 	parts := p.array(reply, 0)
-	if len(parts) != 4 {
+	if len(parts) < 4 {
 		return ahead{}, p.err
 	}
-	next := ahead{Cursor(p.text(parts[0])), p.text(parts[1]), view.Epoch(p.number(parts[2])), p.number(parts[3]) == 1, asked}
+	next := ahead{Cursor(p.text(parts[0])), p.text(parts[1]), view.Epoch(p.number(parts[2])), p.number(parts[3]) == 1, asked, ""}
+	if len(parts) > 4 {
+		next.unrelated = chainSet(p.text(parts[4]))
+	}
 	if p.err != nil {
 		return ahead{}, p.err
 	}

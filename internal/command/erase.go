@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/acl"
 	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // Erasing a tag removes its keys, and the replies in the receipts of the TXNs that named them.
@@ -197,11 +198,21 @@ func (r receipt) struckOut(tombstone func(key []byte) uint64) bool {
 }
 
 // Redactor empties the receipts that have been struck out, in a chain's state on its way to a backup.
+// It leaves out the rows that an ended move has left to drop, since no erasure reaches them (S8).
 // The zero Redactor is ready for the first rows.
-type Redactor struct{ tombstones map[string]uint64 }
+type Redactor struct {
+	tombstones map[string]uint64
+	tenure     view.Tenure
+}
 
-// Redact takes the state's next rows. They must come in order, which puts the tombstones before the receipts.
+// Redact takes the state's next rows. They must come in order, which puts the tenure first, and the tombstones before the receipts.
 func (r *Redactor) Redact(rows kv.Batch) kv.Batch {
+	if t, found := kv.TenureIn(rows); found {
+		r.tenure = t
+	}
+	if r.tenure.Leftover && r.tenure.Stage == view.Idle {
+		rows = withoutOtherSlots(rows, r.tenure.Slots)
+	}
 	for op := range rows.Ops() {
 		if op.Key[0] == kv.SpaceTombstone {
 			if r.tombstones == nil {
@@ -213,6 +224,15 @@ func (r *Redactor) Redact(rows kv.Batch) kv.Batch {
 	return withoutErased(rows, func(stored receipt) bool {
 		return stored.struckOut(func(key []byte) uint64 { return r.tombstones[string(key)] })
 	})
+}
+
+func withoutOtherSlots(rows kv.Batch, own view.Range) (kept kv.Batch) {
+	for op := range rows.Ops() {
+		if slot, hasSlot := slotOfRow(op.Key, op.Field); !hasSlot || own.Has(slot) {
+			kept.Add(op)
+		}
+	}
+	return kept
 }
 
 // withoutErased empties the struck-out receipts among rows that leave their chain, for a backup or for another chain (X3).

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/acl"
@@ -28,8 +29,39 @@ func TestTheFeedShowsEvidenceOnlyToAUserWhoMayReadIt(t *testing.T) {
 	with, without := pageAt(kv.Turn{Format: format.Nine}), pageAt(kv.Turn{Format: format.Nine - 1}) // Format 8 keeps no evidence.
 	for rules, want := range map[string]string{"~* +@read": with, "~* +picket|feed": without, "~* +@read -hget": without} {
 		user, _ := acl.Limited("u", rules)
-		if got := string(PageFor(user, []byte(with))); got != want || with == without {
+		if got := string(PageFor(user, []byte(with), false)); got != want || with == without {
 			t.Errorf("%s got %q, want %q", rules, got, want)
 		}
 	}
+}
+
+func TestTheRawFeedShowsReceiptsOnlyToAUserWhoMayReadThem(t *testing.T) {
+	const secret = "ada@example.test"
+	for _, steps := range [][][]string{{{"REQUIRE", "EQ", "x", "HGET", "{b}", "f"}}, {{"HGET", "{b}", "f"}, {"SET", "{b}:new", "news"}}} {
+		txn := txnOf("id", steps...)
+		txn[1] = "{b}"
+		state, feed := kv.NewMemory(), Feed{raw: true}
+		effectsOf(t, state, "HSET", "{b}", "f", secret)
+		page, _ := feed.appendEntry(feed.appendHeader(nil, "cursor", 1), kv.Entry{Effects: effectsOf(t, state, txn...)})
+		page = feed.appendFooter(page, 0, handOver{})
+		for rules, want := range map[string]bool{"~* +@read": true, "~* +picket|feed": false} {
+			user, _ := acl.Limited("u", rules)
+			got := PageFor(user, page, true)
+			if bytes.Contains(got, []byte(secret)) != want || bytes.Count(got, []byte("news")) != bytes.Count(page, []byte("news")) {
+				t.Errorf("%s got %q", rules, got)
+			}
+		}
+	}
+}
+
+// effectsOf applies a write to the state.
+func effectsOf(t *testing.T, state *kv.Memory, words ...string) kv.Batch {
+	t.Helper()
+	var r Request
+	if err := r.Parse(toArgs(words...)); err != nil {
+		t.Fatal(err)
+	}
+	effects, _ := r.Execute(state, kv.Turn{Format: format.Nine}, RESP2, nil)
+	state.Apply(effects)
+	return effects
 }

@@ -30,6 +30,8 @@ type pastMoves struct {
 	// freeze is that of its last move, if it was the source. gave is that move's epoch, once the slots have left.
 	freeze view.Position
 	gave   view.Epoch
+	// unrelated is what view.Map.UnrelatedTo says, or nil if that is not known.
+	unrelated []byte
 }
 
 // NoteMoves reads what NEXTMOVE needs of the chain's state. It comes before Page.
@@ -54,36 +56,43 @@ func (f *Feed) NoteMoves(state kv.Reader) {
 	f.Life.moves = m
 }
 
+// NoteUnrelated follows NoteMoves. A map that has yet to hear of the chain's last hand-over says nothing.
+func (f *Feed) NoteUnrelated(m *view.Map) {
+	if f.nextMove && f.count == 0 && !m.Alarm && m.Chain(f.Chain).Epoch >= f.Life.moves.epoch {
+		f.Life.moves.unrelated = m.UnrelatedTo(f.Chain)
+	}
+}
+
 // lookAhead is Page for NEXTMOVE. With COUNT 0 it reads no entry.
 func (f Feed) lookAhead(history kv.History, at, newest view.Position, out []byte) ([]byte, error) {
 	moves := f.Life.moves
 	whole := moves.epoch == 0 || at == f.Life.Born && !moves.restored
 	for bytesRead := 0; moves.epoch > 0 && at.Seq < newest.Seq && (moves.lastFrom == 0 || at.Seq < moves.lastFrom); {
 		if f.count == 0 || bytesRead >= lookAheadBytes {
-			return appendAhead(out, f.cursor(at), aheadMore, 0, whole), nil
+			return f.appendAhead(out, f.cursor(at), aheadMore, 0, whole), nil
 		}
 		entries := history.Entries(at.Seq + 1)
 		if len(entries) == 0 && bytesRead == 0 {
 			return out, ErrFellOff
 		} else if len(entries) == 0 { // Another member may have the rest.
-			return appendAhead(out, f.cursor(at), aheadMore, 0, whole), nil
+			return f.appendAhead(out, f.cursor(at), aheadMore, 0, whole), nil
 		}
 		for _, e := range entries {
 			if e.Prev() != at {
 				return out, ErrBadCursor
 			}
 			if e.Position == moves.freeze && moves.gave > 0 { // It stands for the release, since no search starts after it.
-				return appendAhead(out, f.cursor(at), aheadOut, moves.gave, whole), nil
+				return f.appendAhead(out, f.cursor(at), aheadOut, moves.gave, whole), nil
 			} else if e.Position == moves.freeze {
-				return appendAhead(out, f.cursor(at), aheadNone, moves.epoch, whole), nil
+				return f.appendAhead(out, f.cursor(at), aheadNone, moves.epoch, whole), nil
 			}
 			if what, epoch := moveIn(e.Effects); what != "" {
-				return appendAhead(out, f.cursor(at), what, epoch, whole), nil
+				return f.appendAhead(out, f.cursor(at), what, epoch, whole), nil
 			}
 			at, bytesRead = e.Position, bytesRead+e.Size()
 		}
 	}
-	return appendAhead(out, f.cursor(at), aheadNone, moves.epoch, whole), nil
+	return f.appendAhead(out, f.cursor(at), aheadNone, moves.epoch, whole), nil
 }
 
 func moveIn(effects kv.Batch) (what string, _ view.Epoch) {
@@ -102,13 +111,18 @@ func moveIn(effects kv.Batch) (what string, _ view.Epoch) {
 // nothingAhead is lookAhead for a chain with no entries. Slots may have gone through one that is gone at any epoch.
 func (f Feed) nothingAhead(out []byte, cursor string) []byte {
 	if f.Life.Gone && !f.Life.Unborn {
-		return appendAhead(out, cursor, aheadNone, math.MaxInt64, false)
+		return f.appendAhead(out, cursor, aheadNone, math.MaxInt64, false)
 	}
-	return appendAhead(out, cursor, aheadNone, 0, true)
+	return f.appendAhead(out, cursor, aheadNone, 0, true)
 }
 
 // appendAhead appends a reply to NEXTMOVE. whole says that the request's cursor is before every hand-over that the chain has had.
-func appendAhead(out []byte, cursor, what string, epoch view.Epoch, whole bool) []byte {
-	out = AppendBulk(AppendBulk(AppendArray(out, 4), cursor), what)
-	return AppendInt(AppendInt(out, int64(epoch)), boolean(whole).number)
+func (f Feed) appendAhead(out []byte, cursor, what string, epoch view.Epoch, whole bool) []byte {
+	unrelated := f.Life.moves.unrelated
+	out = AppendArray(out, 4+int(boolean(unrelated != nil).number))
+	out = AppendInt(AppendInt(AppendBulk(AppendBulk(out, cursor), what), int64(epoch)), boolean(whole).number)
+	if unrelated != nil {
+		out = AppendBulk(out, unrelated)
+	}
+	return out
 }

@@ -52,7 +52,8 @@ func (s *Session) picketFeed(args [][]byte) (any, error) {
 	for managed := false; ; managed = true {
 		page, err := s.feedPage(args)
 		if whole, is := page.(encoded); is && err == nil {
-			page = encoded(command.PageFor(s.rules, whole))
+			raw := slices.ContainsFunc(args, func(arg []byte) bool { return command.Is(arg, "raw") })
+			page = encoded(command.PageFor(s.rules, whole, raw))
 		}
 		// Readers hear of a split's new chain before its members do. Without the managers they would wait in vain.
 		unplaced := err == backend.ErrNoView || err == backend.ErrNotPlaced || err == chain.ErrChanging
@@ -185,6 +186,7 @@ func (s *Session) feedFrom(node string, args [][]byte) (page encoded, refusal er
 				feed.Life.Born, feed.Life.Unborn = command.Birth(state)
 			}
 			feed.NoteMoves(state)
+			feed.NoteUnrelated(s.node.Map())
 			if replica := s.node.Replica(feed.Chain); replica != nil {
 				page, refusal = feed.Page(replica.History(), nil)
 			} else {
