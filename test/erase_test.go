@@ -239,3 +239,32 @@ func TestABackupAmidASplitLacksAnErasedPlayer(t *testing.T) {
 		t.Errorf("the restored cluster has %d of the other player's keys: %v", keys, err)
 	}
 }
+
+//ci:long
+func TestACopyBringsAlongWhatAPurgeCovered(t *testing.T) {
+	t.Parallel()
+	const secret = "Ada Lovelace of Ockham"
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 3, Settings: view.Settings{Chains: 1, Replicas: 3}})
+	ctx, store, first, second := clustertest.Context(t), dial(t, c), c.Nodes()[2], c.Nodes()[1]
+	_, err := store.Commit(ctx, client.NewTxn().Set("other", "1"))
+	must(t, err)
+	must(t, first.Stop())
+	awaitRemoval(t, c, first)
+	_, err = store.Commit(ctx, client.NewTxnWithID("name").Set("{p:1}:name", secret))
+	must(t, err)
+	_, err = store.EraseTag(ctx, "{p:1}")
+	must(t, err)
+	must(t, second.Stop())
+	awaitRemoval(t, c, second)
+	_, err = store.Commit(ctx, client.NewTxn().Set("other", "2"))
+	must(t, err)
+	expectRefusal(t, "purged 1 node", "purge", "--managers", managers(c))
+
+	for _, away := range []*cluster.Process{second, first} {
+		must(t, away.Start())
+		await(t, c, "the node is a member again", func(s *control.Status) bool { return slices.Contains(s.Chains[0].Members, away.Name) })
+	}
+	if paths := filesWith(filepath.Join(first.Dir, "data", "log"), secret); len(paths) > 0 {
+		t.Errorf("the erased data is in %v", paths)
+	}
+}

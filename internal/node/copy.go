@@ -3,6 +3,7 @@ package node
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -24,6 +25,8 @@ import (
 const (
 	copyQueued = '.'
 	copyBegins = '!'
+	// copyPurged comes before copyBegins if the learner has asked, with the source's store.Chain.Purged as a uvarint.
+	copyPurged = '#'
 
 	maxCopies      = 2 // in, and out, at a time
 	copyChunk      = 64 << 10
@@ -39,8 +42,12 @@ type copyRequest struct {
 	WithLost bool `json:"with_lost,omitempty"`
 	// InUse asks for a list of the keys that are in use, at the end. A release of format 8 neither asks nor answers.
 	InUse bool `json:"in_use,omitempty"`
+	// Purged asks for copyPurged. A release of format 9 neither asks nor answers.
+	Purged bool `json:"purged,omitempty"`
 	// FeedFrom asks only for a block of the feed. An older release begins a copy instead, and is hung up on.
 	FeedFrom view.Seq `json:"feed_from,omitempty"`
+	// OrLater takes the feed's next block if it lacks that entry. A release of format 9 gives none then.
+	OrLater bool `json:"or_later,omitempty"`
 }
 
 // copies holds a node's limits on snapshots in one direction.
@@ -123,11 +130,12 @@ func (r *replica) copyFrom(source string) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	if err := peer.WriteJSON(conn, copyRequest{Chain: r.id, WithLost: true, InUse: true}); err != nil {
+	if err := peer.WriteJSON(conn, copyRequest{Chain: r.id, WithLost: true, InUse: true, Purged: true}); err != nil {
 		return err
 	}
 	stream := bufio.NewReaderSize(paced{conn, n.pacing(ctx, n.copiesIn)}, copyChunk)
-	if err := awaitStart(stream); err != nil {
+	purged, err := awaitStart(stream)
+	if err != nil {
 		return err
 	}
 	began := time.Now()
@@ -136,6 +144,10 @@ func (r *replica) copyFrom(source string) error {
 		return err
 	}
 	snapshot.ReceiveInUse(stream)
+	if err := r.disk.InheritPurged(purged); err != nil {
+		snapshot.Discard()
+		return err
+	}
 
 	var wanted bool
 	r.with(func(logic *chain.Replica) { wanted = logic.Install(now(), snapshot.Position) })
@@ -166,13 +178,18 @@ func (r *replica) setStateAside() error {
 	return err
 }
 
-func awaitStart(stream io.ByteReader) error {
+func awaitStart(stream io.ByteReader) (purged view.Seq, _ error) {
 	for {
-		switch signal, err := stream.ReadByte(); {
-		case err != nil:
-			return fmt.Errorf("the source gave no copy: %w", err)
-		case signal == copyBegins:
-			return nil
+		signal, err := stream.ReadByte()
+		if err == nil && signal == copyPurged {
+			var mark uint64
+			mark, err = binary.ReadUvarint(stream)
+			purged = view.Seq(mark)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("the source gave no copy: %w", err)
+		} else if signal == copyBegins {
+			return purged, nil
 		}
 	}
 }
@@ -207,7 +224,11 @@ func (n *node) serveCopy(conn net.Conn) error {
 	if !proven {
 		return errors.New("asked for a copy of a chain of which this node is no proven member")
 	}
-	if _, err := stream.Write([]byte{copyBegins}); err != nil {
+	var start []byte
+	if request.Purged {
+		start = binary.AppendUvarint([]byte{copyPurged}, uint64(r.disk.Purged()))
+	}
+	if _, err := stream.Write(append(start, copyBegins)); err != nil {
 		return err
 	}
 	if err := r.disk.WriteCopy(stream, request.WithLost, n.othersFeeds(request.Chain)); err != nil || !request.InUse {

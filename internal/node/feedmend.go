@@ -26,17 +26,19 @@ const feedFollows = '+'
 func (n *node) othersFeeds(id view.ChainID) feed.Others {
 	members := slices.DeleteFunc(n.View(id).Nodes(), func(node string) bool { return node == n.Info.Name })
 	patience := copySilence * 4 / 5 / time.Duration(max(len(members), 1))
-	return func(from view.Seq) []kv.Entry {
+	return func(from view.Seq) (nearest []kv.Entry) {
 		for _, member := range slices.Clone(members) {
-			entries, err := n.fetchFeed(member, copyRequest{Chain: id, FeedFrom: from}, patience)
+			entries, err := n.fetchFeed(member, copyRequest{Chain: id, FeedFrom: from, OrLater: true}, patience)
 			if err != nil {
 				n.Logger.Warn("cannot ask a member for entries that this node's change feed lacks", "chain", id, "member", member, "error", err)
 				members = slices.DeleteFunc(members, func(node string) bool { return node == member })
-			} else if len(entries) > 0 {
+			} else if len(entries) > 0 && entries[0].Seq == from {
 				return entries
+			} else if len(entries) > 0 && (nearest == nil || entries[0].Seq < nearest[0].Seq) {
+				nearest = entries
 			}
 		}
-		return nil
+		return nearest
 	}
 }
 
@@ -66,7 +68,9 @@ func (n *node) serveFeed(conn net.Conn, request copyRequest) error {
 	var entries []kv.Entry
 	if r := n.cluster.Load().replica(request.Chain); r != nil {
 		r.with(func(logic *chain.Replica) { proven = logic.Proven() })
-		if proven {
+		if proven && request.OrLater {
+			entries = r.disk.AppliedEntriesOrLater(request.FeedFrom)
+		} else if proven {
 			entries = r.disk.AppliedEntries(request.FeedFrom)
 		}
 	}

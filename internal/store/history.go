@@ -48,6 +48,9 @@ func (h applied) Entries(from view.Seq) []kv.Entry {
 // AppliedEntries is History's Entries for backups and copies, which have a pace of their own, and must not queue behind the feed's readers.
 func (c *Chain) AppliedEntries(from view.Seq) []kv.Entry { return c.feed.Entries(from) }
 
+// AppliedEntriesOrLater starts at the feed's next entry if it lacks that one.
+func (c *Chain) AppliedEntriesOrLater(from view.Seq) []kv.Entry { return c.feed.EntriesOrLater(from) }
+
 func (h applied) GiveUp(seq view.Seq) { h.feed.GiveUp(seq) }
 
 // LeftFeed reports whether the entry has been applied, and the feed now begins after it. It does no I/O.

@@ -132,6 +132,8 @@ type Store struct {
 	replacedValues    atomic.Int64 // of the blob files likewise, since the last sweep for that
 	stopUpkeep        func()       // and wait for that
 
+	inheriting sync.Mutex // guards inheritedFile
+
 	purging sync.Mutex
 	pins    sync.Map // has a channel for each pinned state and each Snapshot, which is closed with it
 

@@ -18,19 +18,17 @@ const maxBlockBytes = 32 << 20
 
 var errBadCopy = errors.New("the copy of the change feed is malformed")
 
-// Others returns some entries in a row from another member's feed, starting at from, or none if no member gives that one.
+// Others returns some entries in a row from another member's feed. They start at from, or else at the next entry that any member gives.
 type Others func(from view.Seq) []kv.Entry
 
-// Send writes the entries, at least up to the given one. It fills the gaps from others, if that is not nil.
+// Send writes the entries, at least up to the given one. It takes those that it lacks from others, if that is not nil.
 func (c *Chain) Send(w io.Writer, upTo view.Seq, others Others) error {
 	var out []byte
-	first, any := c.find(0)
-	for next := first.prev.Seq + 1; any && next <= upTo; {
-		entries := c.blockFrom(next)
-		if len(entries) > 0 && entries[0].Seq <= next {
-			entries = entries[next-entries[0].Seq:]
-		} else if others != nil {
-			if theirs := c.unexpired(others(next)); len(theirs) > 0 && theirs[0].Seq >= next {
+	for next := c.firstToSend(); next <= upTo && c.store.opts.Retention > 0; {
+		entries := c.EntriesOrLater(next)
+		if others != nil && (len(entries) == 0 || entries[0].Seq > next) {
+			theirs := c.unexpired(others(next))
+			if len(theirs) > 0 && theirs[0].Seq >= next && (len(entries) == 0 || theirs[0].Seq < entries[0].Seq) {
 				entries = theirs
 			}
 		}
@@ -45,6 +43,25 @@ func (c *Chain) Send(w io.Writer, upTo view.Seq, others Others) error {
 	}
 	_, err := w.Write(AppendBlock(nil, nil))
 	return err
+}
+
+// firstToSend returns the first entry that is not known to have expired. Damage or lack of room may have taken it here.
+func (c *Chain) firstToSend() view.Seq {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.blocks) > 0 { // A restore numbers the entries afresh.
+		return min(c.expired.Seq, c.blocks[0].prev.Seq) + 1
+	}
+	return c.expired.Seq + 1
+}
+
+// EntriesOrLater is Entries, but starts at the next entry that it has if it lacks that one.
+func (c *Chain) EntriesOrLater(from view.Seq) []kv.Entry {
+	entries := c.blockFrom(from)
+	if len(entries) > 0 && entries[0].Seq < from {
+		return entries[from-entries[0].Seq:]
+	}
+	return entries
 }
 
 // AppendBlock appends entries in a row as a block of the stream, or with none its end.

@@ -169,6 +169,8 @@ type file struct {
 type files struct {
 	stretched atomic.Int64 // see Store.Stretch
 	bad       sync.Map     // has the place of each block that Damaged was told of
+	// unlinking is held to read from a block until its values have been read, since thin may change where they are.
+	unlinking sync.RWMutex
 
 	// lostUpTo is the running time of the newest entry that has been removed, and cutShort says that it went for lack of room.
 	lostUpTo atomic.Int64
@@ -281,6 +283,8 @@ func (f *files) readAt(at place) ([]byte, error) {
 }
 
 func (f *files) tryRead(b *block) ([]kv.Entry, error) {
+	f.unlinking.RLock()
+	defer f.unlinking.RUnlock()
 	data, err := f.readAt(b.place)
 	if err != nil {
 		return nil, err

@@ -3,10 +3,9 @@ package feed
 import (
 	"cmp"
 	"errors"
-	"io/fs"
+	"io"
 	"maps"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,7 +14,10 @@ import (
 )
 
 // A blob file that only the feed keeps may be mostly values that no entry needs, and the newest entries may link to it.
-// Thinning replaces each link with a sparse file that has just the pair's values, at the same offsets.
+// Thinning replaces each link with a file that has just the pair's values, and has the pair's blocks refer to that.
+
+// thinnedBit makes such a file's ID of the blob file's. The store's own IDs never get that high.
+const thinnedBit blob.FileID = 1 << 31
 
 // wastedShare of the limit may go to such values, so that a full feed does not write every value again.
 const wastedShare = 8
@@ -27,7 +29,7 @@ func (f *files) thin(limit int64) bool {
 	for _, pair := range f.all {
 		needed += pair.bytes + pair.valueBytes
 		for _, l := range pair.links {
-			if l.orphaned > 0 && !l.thinned {
+			if l.orphaned > 0 && !l.thinned && l.copyFor == 0 {
 				used[*l] += pair.valueBytes / int64(len(pair.links))
 			}
 		}
@@ -42,77 +44,108 @@ func (f *files) thin(limit int64) bool {
 			continue
 		}
 		l.thinned = true
-		if room, err := f.thinLink(pair.number, l.id); err != nil {
+		if err := f.thinLink(pair, l.id); err != nil {
 			f.opts.Logger.Warn("cannot free the room of values that the change feed no longer needs, so its entries may go early", "error", err)
-		} else {
-			l.orphaned, l.copyFor = room, pair.number+1
 		}
 	}
 	return true
 }
 
-// thinLink returns the room that the new file takes.
-func (f *files) thinLink(number uint32, id blob.FileID) (room int64, _ error) {
-	refs, err := f.refsIn(number, id)
-	if err != nil {
-		return 0, err
+// thinLink leaves every block readable if it is cut short at any step.
+func (f *files) thinLink(pair file, id blob.FileID) error {
+	if pair.number == f.next-1 {
+		f.opts.Check(f.finish())
 	}
-	path := f.valuesPath(number, id)
-	from, err := f.opts.FS.Open(path)
+	path := f.path(blocksFormat, pair.number)
+	data, err := disk.ReadFile(f.opts.FS, path)
 	if err != nil {
-		return 0, err
+		return err
+	}
+	blocks, refs, err := f.refsIn(pair.number, data, id)
+	if err != nil {
+		return err
+	}
+	if len(refs) > 0 { // Otherwise an earlier process has got this far, and the new file is in use.
+		pair.links[id|thinnedBit] = &link{}
+		if err := f.moveValues(pair.number, refs, id); err != nil {
+			return err
+		}
+		for _, block := range blocks {
+			sum(block)
+		}
+		if err := f.replace(path, func(to io.Writer) error { _, err := to.Write(data); return err }); err != nil {
+			return err
+		}
+	}
+	f.unlinking.Lock()
+	defer f.unlinking.Unlock()
+	if err := disk.Remove(f.opts.FS, f.valuesPath(pair.number, id)); err != nil {
+		return err
+	}
+	delete(pair.links, id)
+	return nil
+}
+
+// moveValues writes the values end to end in a new file, and changes the references.
+func (f *files) moveValues(number uint32, refs []blob.Ref, id blob.FileID) error {
+	from, err := f.opts.FS.Open(f.valuesPath(number, id))
+	if err != nil {
+		return err
 	}
 	defer from.Close()
+	return f.replace(f.valuesPath(number, id|thinnedBit), func(to io.Writer) error {
+		var offset int64
+		for _, ref := range refs {
+			if err := ref.Move(to, id|thinnedBit, offset, from); err != nil {
+				return err
+			}
+			offset += int64(ref.Size())
+		}
+		return nil
+	})
+}
+
+// replace gives a file new contents in one durable step. A start removes what a crash leaves of that.
+func (f *files) replace(path string, write func(io.Writer) error) error {
 	to, err := f.opts.FS.Create(f.thinningPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer disk.Remove(f.opts.FS, f.thinningPath())
-	for i := 0; i < len(refs) && err == nil; i++ {
-		err = refs[i].Copy(to, from)
-		room += int64(refs[i].Size())
+	if err := errors.Join(write(to), to.Sync(), to.Close()); err != nil {
+		return err
 	}
-	if err := errors.Join(err, to.Sync(), to.Close()); err != nil {
-		return 0, err
+	if err := f.opts.FS.Rename(f.thinningPath(), path); err != nil {
+		return err
 	}
-	if info, err := f.opts.FS.Stat(f.thinningPath()); err == nil {
-		room = cmp.Or(allocated(info), room)
-	}
-	return max(room, 1), f.opts.FS.Rename(f.thinningPath(), path)
+	return disk.SyncDir(f.opts.FS, f.opts.Dir)
 }
 
 func (f *files) thinningPath() string { return f.opts.FS.PathJoin(f.opts.Dir, "thinning") }
 
-// refsIn returns the references of a pair's sound blocks to a blob file.
-func (f *files) refsIn(number uint32, id blob.FileID) (refs []blob.Ref, _ error) {
+// refsIn returns a pair's sound blocks that have references, and those to one blob file. Both point into data, which has all its blocks.
+func (f *files) refsIn(number uint32, data []byte, id blob.FileID) (blocks [][]byte, refs []blob.Ref, _ error) {
 	labels, err := f.readIndex(number)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for ; len(labels) >= labelLen; labels = labels[labelLen:] {
 		at := parseLabel(labels, number).place
-		if !sound(labels[:labelLen]) || at.valueBytes == 0 {
+		if !sound(labels[:labelLen]) || at.valueBytes == 0 || int(at.offset)+int(at.size) > len(data) {
 			continue
 		}
-		data, err := f.readAt(at)
-		if err != nil {
-			return nil, err
+		block := data[at.offset:][:at.size]
+		entries := parseBlock(block)
+		if len(entries) > 0 {
+			blocks = append(blocks, block)
 		}
-		for _, e := range parseBlock(data) {
+		for _, e := range entries {
 			for op := range e.Effects.Ops() {
 				if ref := blob.Ref(op.Value); blob.IsRef(ref) && ref.File() == id {
-					refs = append(refs, slices.Clone(ref))
+					refs = append(refs, ref)
 				}
 			}
 		}
 	}
-	return refs, nil
-}
-
-// allocated returns the room that a file takes without its holes, or 0 if the file system does not say.
-func allocated(info fs.FileInfo) int64 {
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-		return min(stat.Blocks*512, info.Size())
-	}
-	return 0
+	return blocks, refs, nil
 }

@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"log/slog"
+	"os"
 	"testing"
 	"time"
 
@@ -50,6 +51,17 @@ func TestAFileOfOtherValuesPushesNoEntryOut(t *testing.T) {
 		}
 		if s.Size() > limit/2 {
 			t.Errorf("the feed counts for %d bytes", s.Size())
+		}
+		var lengths int64 // as the release of format 9 counts them
+		names, err := os.ReadDir(opts.Dir)
+		n.must(err)
+		for _, name := range names {
+			if info, err := name.Info(); err == nil {
+				lengths += info.Size()
+			}
+		}
+		if lengths > limit/2 {
+			t.Errorf("after a rollback the feed would count for %d bytes", lengths)
 		}
 		n.must(s.Close())
 		s, err = Open(opts)

@@ -20,10 +20,9 @@ type link struct {
 	id blob.FileID
 	// orphaned is the file's size once the store has removed it. Only then does it take room on the feed's account.
 	orphaned int64
-	// length tells sparse files apart that an earlier process has made of one blob file.
-	length int64
-	// thinned says that thin has tried it. If that worked, copyFor is one more than the number of the only pair that has the file.
+	// thinned says that thin has tried it, and failed.
 	thinned bool
+	// copyFor is one more than the number of the only pair that has the file, if thin has made that.
 	copyFor uint32
 }
 
@@ -40,8 +39,6 @@ func (f *files) link(refs []reference) bool {
 				return false // The values go in the block instead.
 			}
 			last.links[id], f.linked = &link{}, true
-		} else if last.links[id].thinned {
-			return false
 		}
 	}
 	return true
@@ -96,8 +93,8 @@ func (f *files) measure() int64 {
 			if l.orphaned == 0 && !f.opts.Blobs.Has(id) {
 				if info, err := f.opts.FS.Stat(f.valuesPath(pair.number, id)); err == nil {
 					*l = link{id: id, orphaned: info.Size()}
-					if room := allocated(info); room > 0 && room < info.Size() {
-						l.orphaned, l.length = room, info.Size()
+					if id&thinnedBit != 0 {
+						l.copyFor = pair.number + 1
 					}
 				}
 			}
