@@ -3,7 +3,9 @@ package test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -93,6 +95,30 @@ func TestNoFileOrReplyHasAnErasedPlayersMark(t *testing.T) {
 	picket(t, c, "backup", backup)
 	if lines := run(t, clustertest.Binary(t), "export", backup); strings.Contains(lines, mark) || !strings.Contains(lines, "{b}:coins") {
 		t.Errorf("the export is %.500s", lines)
+	}
+	archive := filepath.Join(c.Config().Dir, "archive")
+	archiver := exec.CommandContext(t.Context(), clustertest.Binary(t), "archive", archive, "--every=300ms", "--managers", managers(c))
+	must(t, archiver.Start())
+	eventually(t, func(context.Context) error {
+		if cuts, _ := filepath.Glob(filepath.Join(archive, "cuts", "*.json")); len(cuts) == 0 {
+			return errors.New("the archive has no cut")
+		}
+		return nil
+	})
+	must(t, archiver.Process.Kill())
+	archiver.Wait()
+	exported := filepath.Join(c.Config().Dir, "export.jsonl")
+	lines, err := exec.CommandContext(t.Context(), clustertest.Binary(t), "export", archive).Output()
+	must(t, errors.Join(err, os.WriteFile(exported, lines, 0o600)))
+	small := cluster.Config{Managers: 1, Nodes: 1, Settings: view.Settings{Chains: 1, Replicas: 1}}
+	restored, imported := clustertest.Start(t, small), clustertest.Start(t, small)
+	picket(t, restored, "restore", archive)
+	run(t, clustertest.Binary(t), "import", "--from", exported, "--addr", imported.NodeAddrs()[0], "--dir", filepath.Join(imported.Config().Dir, "import"))
+	for _, copied := range []*cluster.Cluster{restored, imported} {
+		coins := ask(copied.NodeAddrs()[0], "GET {b}:coins")
+		if paths := filesWith(copied.Config().Dir, mark); len(paths) > 0 || !strings.HasPrefix(coins, "1") {
+			t.Errorf("a cluster that was filled from the archive has %s coins, and the mark in %v", coins, paths)
+		}
 	}
 	for _, node := range c.Nodes() { // A manifest may have a key's name until then.
 		must(t, node.Stop())

@@ -268,3 +268,48 @@ func TestACopyBringsAlongWhatAPurgeCovered(t *testing.T) {
 		t.Errorf("the erased data is in %v", paths)
 	}
 }
+
+//ci:long
+func TestABackupOfASplitThatNoManagerEndsLacksAnErasedPlayer(t *testing.T) {
+	t.Parallel()
+	const secret, erased, other = "Ada Lovelace of Ockham", "{d}", "{a}" // Both move.
+	c := clustertest.Start(t, cluster.Config{Managers: 3, Nodes: 4, Settings: view.Settings{Chains: 1, Replicas: 2},
+		Prepare: func(p *cluster.Process) {
+			if p.Role == cluster.Node {
+				p.Argv = append(p.Argv, "--copy-rate=1MiB")
+			}
+		}})
+	store := dial(t, c)
+	for i := range 12 {
+		_, err := store.Commit(clustertest.Context(t), client.NewTxn().Set(fmt.Sprint(other, i), strings.Repeat("x", 500_000)))
+		must(t, err)
+	}
+	_, err := store.Commit(clustertest.Context(t), client.NewTxn().Set(erased, secret))
+	must(t, err)
+	picket(t, c, "settings", "--chains=2")
+	await(t, c, "the copy has begun", func(s *control.Status) bool { return len(s.Chains) == 2 || len(s.Moves) > 0 && s.Moves[0].Done > 0 })
+	for _, manager := range c.Managers()[1:] {
+		must(t, manager.Stop())
+	}
+	conn := redis.NewClient(&redis.Options{Addr: c.NodeAddrs()[0]})
+	defer conn.Close()
+	eventually(t, func(ctx context.Context) error {
+		if page, err := conn.Do(ctx, "PICKET", "FEED", 1, "NEWEST", "MOVES").Slice(); err != nil || page[0] == "FIRST" {
+			return fmt.Errorf("the new chain does not serve: %v", err)
+		}
+		return nil
+	})
+	_, err = store.EraseTag(clustertest.Context(t), erased)
+	must(t, err)
+	backup := t.TempDir()
+	picket(t, c, "backup", backup)
+	if paths := filesWith(backup, secret); len(paths) > 0 {
+		t.Errorf("the erased data is in %v", paths)
+	}
+
+	fresh := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 2, Settings: view.Settings{Chains: 1, Replicas: 2}})
+	picket(t, fresh, "restore", backup)
+	if keys, err := dial(t, fresh).EraseTag(clustertest.Context(t), other); keys != 12 || err != nil {
+		t.Errorf("the restored cluster has %d of the other player's keys: %v", keys, err)
+	}
+}

@@ -42,6 +42,8 @@ type followed struct {
 	admitted bool
 	// erased says that the changes have an erasure.
 	erased bool
+	// released is the move, if any, whose rows the snapshot has although the chain had given them up.
+	released view.Move
 }
 
 func newFollower(c *cluster, s *storage) *follower {
@@ -88,16 +90,32 @@ func (f *follower) admit() {
 
 // copyAdmitted gives a backup a snapshot of each new chain. Its entries would not do: they go back to before
 // the backup began, and may have the rows of a player who had been erased by then (X3).
+// So may the snapshot of that chain's source, which is taken again if it can now do without them.
 func (f *follower) copyAdmitted(ctx context.Context) error {
 	if !f.firstCut {
 		return nil
 	}
 	admitted := slices.DeleteFunc(f.active(), func(id view.ChainID) bool { return !f.filesOf(id).admitted })
 	err := eachChain(ctx, admitted, f.Parallel, f.renew)
+	if err == nil {
+		sources := slices.DeleteFunc(f.active(), func(id view.ChainID) bool { return f.acquiredFrom(id) == view.Move{} })
+		err = eachChain(ctx, sources, f.Parallel, f.renew)
+	}
 	if errors.Is(err, errGone) {
 		return errors.New(err.Error()) // That is the end of this cut only.
 	}
 	return err
+}
+
+// acquiredFrom returns the move, if any, whose rows a chain's snapshot does not need, since the target's files have them.
+// Nor do an archive's later entries, since those slots can come back only by a new copy (S7).
+func (f *follower) acquiredFrom(id view.ChainID) view.Move {
+	if source := f.filesOf(id); source != nil && source.released != (view.Move{}) {
+		if target := f.filesOf(source.released.To); target != nil && target.tenure.has(source.released.Slots.First) {
+			return source.released
+		}
+	}
+	return view.Move{}
 }
 
 // advance brings each chain to its place in the cut, or with none to its newest entry.

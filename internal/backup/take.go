@@ -180,9 +180,12 @@ func (f *follower) save(ctx context.Context, source string, id view.ChainID, try
 		}
 		saved.Position = rows.Position
 		saved.Content, err = f.storage.putStream(ctx, snapshotName(id, saved.File), f.Recipients, func(w io.Writer) error {
-			var redactor command.Redactor
+			redactor := command.Redactor{Acquired: f.acquiredFrom(id)}
 			return f.copyStream(ctx, w, rows, func(rows kv.Batch) kv.Batch {
 				saved.tenure.note(rows)
+				if t, _ := kv.TenureIn(rows); t.Stage == view.Released && t.Move != redactor.Acquired {
+					saved.released = t.Move
+				}
 				return redactor.Redact(rows)
 			})
 		})

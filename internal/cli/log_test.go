@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -42,4 +43,23 @@ func TestAStalledReaderOfTheLogKeepsNoProcessFromDying(t *testing.T) {
 	if !rescue.Stop() {
 		t.Error("its last words waited for the reader")
 	}
+}
+
+// slowOutput takes longer for a line than a logger waits.
+type slowOutput struct{ lines chan string }
+
+func (s slowOutput) Write(line []byte) (int, error) {
+	time.Sleep(exitWait / 2)
+	s.lines <- string(line)
+	return len(line), nil
+}
+
+func TestLastWordsReachASlowReaderBeforeTheProcessEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		out := slowOutput{make(chan string, 1)}
+		(&logFile{out: out}).lastWords().Error("a page is bad")
+		if written := len(out.lines) == 1; !strings.Contains(<-out.lines, "a page is bad") || !written {
+			t.Error("the process would have ended without them")
+		}
+	})
 }

@@ -168,7 +168,12 @@ func (m *mending) mend() error {
 		m.store.engine.Flush()
 	}
 	sought := m.store.engine.HolesAndGaps(m.id)
-	if left := m.mendHoles(m.store.engine.Holes(m.id)); m.mustGiveWay() { // What it has filled stays so. The rest does not count as sought.
+	left := m.mendHoles(m.store.engine.Holes(m.id))
+	if len(left) > 0 {
+		m.mendBySums()
+		left = m.store.engine.Holes(m.id)
+	}
+	if m.mustGiveWay() { // What it has filled stays so. The rest does not count as sought.
 		return errGaveWay
 	} else if len(left) > 0 {
 		failure = fmt.Errorf("chain %d: %w", m.id, engine.Hole{Span: left[0]})

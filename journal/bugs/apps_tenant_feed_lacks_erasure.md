@@ -1,6 +1,6 @@
 # A tenant's feed never tells of an erasure whose last call deletes none of its keys
 
-Scripts: `apps_tenant_feed_lacks_erasure`. **Open.**
+Scripts: `apps_tenant_feed_lacks_erasure`. **Partly fixed:** (b) is open.
 
 - **Found by** a new tester of `07516e4a`, in the part on clients and connectors.
 - **How it showed.** (a) a player with 2,100 permanent IDs takes two TAGERASEs. The analyst gets the first one's `DEL`, and never
@@ -9,6 +9,10 @@ Scripts: `apps_tenant_feed_lacks_erasure`. **Open.**
 - **Cause.** By reading: `erase` (command/erase.go) takes keys first, and writes the Op that shows as TAGERASE only in the last
   call. `readableChanges` (command/feed.go) shows that Op only if the same entry has a readable change, or the pattern covers
   `{tag}*`. So any `t1:{p}` or `{p}:wallet`-only reader is hit.
-- **Fix.** None has been built. To show an erasure to each reader whose patterns could match the tag would give a `t1:*` reader every
-  other tenant's erased tags. Once a tag's keys have expired, nothing says whose they were, so a fix has to record that.
-- **Test.** `test/known/apps_tenant_feed_lacks_erasure.py`, which is expected to fail.
+- **Fix.** (a) Each call of an erasure writes a tombstone. A tenant is now shown `TAGERASE` for every such entry that removes a key which it may read,
+  so it may be told more than once. That needs no new format, and holds for entries that are already in the feed.
+- **What is left.** (b) Once a tag's keys have gone, nothing says whose they were. Three ways were weighed, and none was built, since each is a leak of its own.
+  To show an erasure to each reader whose patterns could match would give a `t1:*` reader every other tenant's erased tags. A hash of the tag would too, since tags can be guessed.
+  To record each key's name as it expires or is deleted would keep those names for good. Receipts know only the writer's patterns, and only for TXNs.
+  The tenant does get the `DEL` of each key.
+- **Test.** `TestATenantIsToldOfAnErasureOfSeveralCalls` in `internal/command`. `test/known/apps_tenant_feed_lacks_erasure.py` is expected to fail, for (b).

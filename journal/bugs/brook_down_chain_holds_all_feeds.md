@@ -1,6 +1,6 @@
 # After an old split, one chain that is down keeps a new reader from all the others
 
-Scripts: `brook_down_chain_holds_all_feeds`. **Open.** The silent skip is fixed for a reader that keeps running. The wait is not.
+Scripts: `brook_down_chain_holds_all_feeds`. **Fixed.**
 
 - **Found by** a new tester of 7a30e586, which caused it. The wait is recorded as that fix's cost. The silent skip is not.
 - **Promise.** Programs that work with `07516e4a` keep working, and a reader gets no gap, or else an error (I1, R9). Whether `OLDEST` counts as a cursor for that is arguable.
@@ -9,7 +9,9 @@ Scripts: `brook_down_chain_holds_all_feeds`. **Open.** The silent skip is fixed 
 - **Cause.** A chain that has ever moved is never `whole` again once its start has aged, so `holdOf` waits for every chain, however old the move is. Its cursor stays `OLDEST`, which slides.
 - **Fix.** Once a page from `OLDEST` has had to wait, `Follow` reads it again from the position that the word stood for, so ageing gives `FELLOFF`.
   That position is not saved, so a reader that restarts amid the wait starts from `OLDEST` anew.
-  Not tried: a chain need not be waited for if no slot can have come from it.
-- **Test.** `TestAHeldOldestCursorFallsOff`.
+  And a page no longer waits for a chain from which no slot can have come. A chain keeps its first slot for life, so the map alone tells (`UnrelatedTo`),
+  once it has heard of the chain's last hand-over. `NEXTMOVE` passes that on.
+  A page still waits for the lower chains that were split from the same first chain, and for a merged chain that still has a feed. While one is down, nobody can say that its feed has no older change.
+- **Test.** `TestAHeldOldestCursorFallsOff` and `TestAnUnrelatedChainThatIsDownHoldsNoPage` in `client`, and `TestNoSlotHasComeFromAnUnrelatedChain` in `internal/view`.
 - **Cost.** After a split or merge, a new reader whose page waits for another chain's backlog can also get `FELLOFF`, with no chain down.
 - **Runs.** Broken 2 of 2. The control held, and so did `07516e4a`, once each.

@@ -1,4 +1,4 @@
-"""A tenant's feed has no TAGERASE for a player with over 2,000 orders, or whose keys have gone. Control: few orders, and keys that stay."""
+"""A tenant's feed has no TAGERASE for a player whose keys have gone. One with over 2,000 orders does show. Control: few orders, and keys that stay."""
 import time
 from lib import CONTROL, run
 from tenants_lib import TenantCluster

@@ -1,5 +1,5 @@
-"""A member is away for longer than the log and the feed reach. One small value, unchanged all along, is in a bad block of a table on
-the other four. The member returns with its good copy, which is never used. In the control little is written while it is away."""
+"""A member is away for longer than the log and the feed reach. A small hash, unchanged meanwhile, is in a bad block of a table on the other
+four, but for one field in a newer table. The member returns with its good copy, which is never used. In the control little is written while it is away."""
 from lib import *
 from known_common import files_with, flip
 
@@ -24,7 +24,11 @@ class SmallDisks(Cluster):
 
 def story():
     with SmallDisks(chains=1) as c:
-        assert c.ask("n1", "SET", "save", SAVE) == "OK"
+        assert c.ask("n1", "HSET", "save", "game", SAVE) == 1
+        c.stop(*NODES, how=signal.SIGINT)  # A clean stop writes a table.
+        c.start(*NODES)
+        c.must("status", "--wait=60s")
+        assert c.ask("n1", "HSET", "save", "level", 2) == 1
         c.stop("n5", how=signal.SIGTERM)
         conn = c.conn("n1", 30)
         for _ in range(1 if CONTROL else 400):
@@ -35,10 +39,10 @@ def story():
                 flip(table, SAVE)
         c.start(*NODES)
         try:
-            say("served after", until("the save", lambda: c.ask("n1", "GET", "save") == SAVE, 20), "s; values mended:", c.log("n1").count("mended a chain"))
+            say("served after", until("the save", lambda: c.ask("n1", "HGET", "save", "game") == SAVE, 20), "s; values mended:", c.log("n1").count("mended a chain"))
         except TimeoutError:
             say(c.status()["chains"][0])
-            return f"20 s after the good copy came back: {c.ask('n1', 'GET', 'save')}"
+            return f"20 s after the good copy came back: {c.ask('n1', 'HGET', 'save', 'game')}"
 
 
 run(story)

@@ -1,5 +1,5 @@
-"""Each node loses one of two small recent tables, and its list of keys, so that both still have good copies. That costs all keys
-between its first and last, and wallets whose own bytes are sound on all five nodes are lost for good. The control damages nothing."""
+"""Each node loses one of two small recent tables, and both copies of its list of keys. Both tables still have good copies. That costs
+all keys between its first and last, and wallets whose own bytes are sound on all five nodes are lost for good. The control damages nothing."""
 from lib import *
 from known_common import *
 
@@ -24,6 +24,7 @@ def story():
             assert table not in files_with(c.path(node + "/data/state"), "coins of"), "the tables have been merged"
             os.remove(table)
             os.remove(table.removesuffix(".sst") + ".keys")
+            os.remove(table.replace("/state/", "/state.lists/").removesuffix(".sst") + ".keys")
         c.start(*NODES)
         insist(c, "n1", "SET", "up", 1)
 

@@ -212,6 +212,7 @@ func (s *salvage) replace(span Span) error {
 	} else {
 		s.tables.start = span.From
 		s.copy(span)
+		e.noteLostRecords(s.lost)
 		e.addHoles(s.lost)
 	}
 	e.check(s.out.finishTable(&s.tables, span.To))

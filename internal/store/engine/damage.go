@@ -31,6 +31,7 @@ func (e *Engine) inspect() error {
 		return err
 	}
 	e.holes.Store(new(e.savedHoles))
+	e.loadLostRecords()
 	return disk.WriteTwice(e.opts.FS, e.holesPath(), e.savedHoles)
 }
 
@@ -57,7 +58,7 @@ func (e *Engine) load() ([]pebble.SSTableInfo, error) {
 			return nil, err
 		}
 	}
-	return slices.Concat(levels...), disk.ReadEither(e.opts.FS, e.holesPath(), &e.savedHoles)
+	return inReadOrder(levels), disk.ReadEither(e.opts.FS, e.holesPath(), &e.savedHoles)
 }
 
 var missingTable = regexp.MustCompile(`file (\d+) \(type sstable\) unknown`)

@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/footprint"
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/record"
@@ -42,6 +43,8 @@ type Options struct {
 	BeforeTable func()
 	// NextBlob returns a number above that of every blob file so far. See Engine.NextBlob.
 	NextBlob func() uint32
+	// Format returns the level of the node's folder.
+	Format func() format.Level
 	// Spare returns how many bytes of the disk may go to flushes, compactions and the lists of keys.
 	Spare func() int64
 	// Damaged is told of each damaged table, once it has been cut out, and of a damaged list of tables.
@@ -76,7 +79,8 @@ type Engine struct {
 	cutting     sync.RWMutex
 	cuts        atomic.Uint64 // odd while a cut takes effect, and raised again after it
 	holes       atomic.Pointer[holes]
-	savedHoles  holes       // those too whose fills may not have been flushed
+	savedHoles  holes // those too whose fills may not have been flushed
+	lostRecords []LostRecord
 	unnamed     atomic.Bool // Pebble has met damage, and has not said in which table
 	unexplained int
 	failedReads failedReads
@@ -96,7 +100,7 @@ func Open(opts Options) (*Engine, error) {
 	if err := opts.FS.RemoveAll(opts.IncomingDir); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(disk.MakeDir(opts.FS, opts.IncomingDir), e.prepareFolder()); err != nil {
+	if err := errors.Join(disk.MakeDir(opts.FS, opts.IncomingDir), disk.MakeDir(opts.FS, opts.Dir+secondListsSuffix), e.prepareFolder()); err != nil {
 		return nil, err
 	}
 	e.pebble = e.pebbleOptions()

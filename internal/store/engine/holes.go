@@ -230,6 +230,7 @@ func (e *Engine) SaveFills() {
 	e.Flush()
 	e.savedHoles = *e.holes.Load()
 	e.check(disk.WriteTwice(e.opts.FS, e.holesPath(), e.savedHoles))
+	e.forgetFilledRecords()
 }
 
 // Fill starts to replace some spans with what the rest of the Batch writes there. They are no holes once that is committed.

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
@@ -22,7 +23,7 @@ import (
 // it had, all of those are in doubt, and a few bad blocks on different nodes put a key in doubt on every one.
 // So each table has a file beside it that lists its keys, and a mark by which a cut can read the other tables without it.
 //
-//	list: the table's mark (8), keys, seal, checksum (4)
+//	list: the table's mark (8), keys, the sums of sums.go, seal, checksum (4)
 //	key:  how much it shares with the one before, and the size of the rest (uvarints), the rest
 //	seal: a last key of 0xff and the table's size (8), and then in JSON the ranges that it deletes, if any
 //
@@ -32,9 +33,18 @@ const (
 
 	markName = "picket.mark"
 	markLen  = 8
+
+	// The list of a table of up to maxTwiceListed bytes has a copy in a folder of its own, since what takes a table may well
+	// take the file beside it. That covers the recent tables, which lie across the most keys of others.
+	maxTwiceListed    = 48 << 20
+	secondListsSuffix = ".lists"
 )
 
 func listPath(table string) string { return strings.TrimSuffix(table, tableSuffix) + listSuffix }
+
+func (e *Engine) secondListPath(table string) string {
+	return e.opts.FS.PathJoin(e.opts.Dir+secondListsSuffix, e.opts.FS.PathBase(listPath(table)))
+}
 
 // marker gives a table a mark, as a property. Its blocks get none.
 // The mark is random, unless the table takes the place of one whose list it is to keep.
@@ -78,10 +88,14 @@ func (e *Engine) writeKeyList(path string) error {
 	err := e.withTable(path, func(table *sstable.Reader, in sstable.ReadableFile) error {
 		// A list can be as large as its table. It must not take the room that is kept for compacting that.
 		info, err := in.Stat()
-		if err != nil || e.opts.Spare()-info.Size() < e.Needs(0) {
+		if err != nil || e.opts.Spare()-info.Size()-min(info.Size(), maxTwiceListed) < e.Needs(0) {
 			return err
 		}
 		seal, err := sealFor(table, uint64(info.Size()))
+		if err != nil {
+			return err
+		}
+		sums, err := packedSums(table)
 		if err != nil {
 			return err
 		}
@@ -90,11 +104,15 @@ func (e *Engine) writeKeyList(path string) error {
 			return err
 		}
 		out := newSteadyFile(file)
-		if err := e.listKeys(table, seal, out); err != nil {
+		if err := e.listKeys(table, append(sums, seal...), out); err != nil {
 			out.Abort()
 			return err
 		}
-		return out.Finish()
+		// After a rollback no purge would remove the copy, with its keys' names.
+		if err := out.Finish(); err != nil || info.Size() > maxTwiceListed || e.opts.Format() < format.Ten {
+			return err
+		}
+		return vfs.Copy(e.opts.FS, listPath(path), e.secondListPath(path))
 	})
 	if err != nil && errors.Is(asDamage(err), disk.ErrDamaged) {
 		return nil
@@ -145,7 +163,7 @@ func deletesRanges(table *sstable.Reader) (bool, error) {
 	return deletions != nil, err
 }
 
-func (e *Engine) listKeys(table *sstable.Reader, seal []byte, out *steadyFile) error {
+func (e *Engine) listKeys(table *sstable.Reader, ending []byte, out *steadyFile) error {
 	var sum uint32
 	write := func(piece []byte) error {
 		sum = crc32.Update(sum, crc32.IEEETable, piece)
@@ -157,7 +175,7 @@ func (e *Engine) listKeys(table *sstable.Reader, seal []byte, out *steadyFile) e
 	} else {
 		err = errors.Join(err, readKeys(table, write))
 	}
-	if err = errors.Join(err, write(seal)); err != nil {
+	if err = errors.Join(err, write(ending)); err != nil {
 		return err
 	}
 	return out.Write(binary.BigEndian.AppendUint32(nil, sum))
@@ -202,13 +220,14 @@ func (e *Engine) readKeyList(path string) (list keyList) {
 }
 
 // readBareList does not check that the list is this very table's.
-func (e *Engine) readBareList(path string) (list keyList) {
-	data, err := disk.ReadFile(e.opts.FS, listPath(path))
-	end := len(data) - 4
-	if err != nil || end < markLen || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		return list
+func (e *Engine) readBareList(path string) keyList {
+	for _, file := range []string{listPath(path), e.secondListPath(path)} {
+		data, err := disk.ReadFile(e.opts.FS, file)
+		if end := len(data) - 4; err == nil && end >= markLen && crc32.ChecksumIEEE(data[:end]) == binary.BigEndian.Uint32(data[end:]) {
+			return keyList{mark: string(data[:markLen]), keys: data[markLen:end]}
+		}
 	}
-	return keyList{mark: string(data[:markLen]), keys: data[markLen:end]}
+	return keyList{}
 }
 
 // first returns the first key, in the buffer of the one before, and what follows it.

@@ -93,7 +93,7 @@ func (fs watchedFS) Link(oldName, newName string) error {
 
 func (fs watchedFS) Remove(name string) error {
 	if strings.HasSuffix(name, tableSuffix) {
-		if err := disk.Remove(fs.FS, listPath(name)); err != nil {
+		if err := errors.Join(disk.Remove(fs.FS, listPath(name)), disk.Remove(fs.FS, fs.engine.secondListPath(name))); err != nil {
 			return err
 		}
 	}

@@ -20,6 +20,7 @@ import (
 // maxOpening is how many tables are opened side by side, so that a start waits little for them.
 const maxOpening = 16
 
+// standInForUnopenable takes the tables inReadOrder.
 func (e *Engine) standInForUnopenable(tables []pebble.SSTableInfo) error {
 	unopenable := make([]bool, len(tables))
 	var checks errgroup.Group
@@ -37,7 +38,7 @@ func (e *Engine) standInForUnopenable(tables []pebble.SSTableInfo) error {
 	for i, t := range tables {
 		if !unopenable[i] {
 			continue
-		} else if err := e.standInFor(t); err != nil {
+		} else if err := e.standInFor(t, tables[:i]); err != nil {
 			return err
 		}
 	}
@@ -56,7 +57,7 @@ func (e *Engine) isUnopenable(t pebble.SSTableInfo) bool {
 	return err != nil && errors.Is(asDamage(err), disk.ErrDamaged)
 }
 
-func (e *Engine) standInFor(t pebble.SSTableInfo) error {
+func (e *Engine) standInFor(t pebble.SSTableInfo, newer []pebble.SSTableInfo) error {
 	path := e.tablePath(t)
 	list := e.readBareList(path)
 	keys, ok := list.within(wholeKeys(t.Smallest.UserKey, t.Largest.UserKey), e.allowance())
@@ -65,8 +66,15 @@ func (e *Engine) standInFor(t pebble.SSTableInfo) error {
 		return nil
 	}
 	s := salvage{engine: e, lost: holes{}}
+	names := make([][]byte, len(keys))
+	for i, key := range keys {
+		names[i] = key.From
+	}
+	rewritten := e.newestSums(newer, names)
 	for _, key := range keys {
-		s.lose(key)
+		if rewritten[string(key.From)] == 0 { // A whole record needs no older row.
+			s.lose(key)
+		}
 	}
 	e.savedHoles = e.savedHoles.with(s.lost)
 	if err := disk.WriteTwice(e.opts.FS, e.holesPath(), e.savedHoles); err != nil {
@@ -90,13 +98,20 @@ func (e *Engine) standInFor(t pebble.SSTableInfo) error {
 func (e *Engine) removeStrayLists() error {
 	files := e.opts.FS
 	names, err := files.List(e.opts.Dir)
+	if err != nil {
+		return err
+	}
 	has := map[string]bool{}
 	for _, name := range names {
 		has[name] = true
 	}
-	for _, name := range names {
-		if table, isList := strings.CutSuffix(name, listSuffix); isList && !has[table+tableSuffix] {
-			err = errors.Join(err, files.Remove(files.PathJoin(e.opts.Dir, name)))
+	for _, dir := range []string{e.opts.Dir, e.opts.Dir + secondListsSuffix} {
+		names, unlisted := files.List(dir)
+		err = errors.Join(err, unlisted)
+		for _, name := range names {
+			if table, isList := strings.CutSuffix(name, listSuffix); isList && !has[table+tableSuffix] {
+				err = errors.Join(err, files.Remove(files.PathJoin(dir, name)))
+			}
 		}
 	}
 	return err
