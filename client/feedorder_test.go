@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -64,5 +65,38 @@ func TestChainsAreCountedWithoutSlotZero(t *testing.T) {
 	defer cancel()
 	if cursors, err := up.dial(t).Cursors(ctx, Oldest); err != nil || len(cursors) != 2 {
 		t.Fatal(cursors, err)
+	}
+}
+
+func TestAnUnrelatedChainThatIsDownHoldsNoPage(t *testing.T) {
+	m := &feedModel{keyOf: []int{-1}}
+	m.addChain(0, 0)
+	source := m.addChain(1, 1, 2)
+	heir := m.addChain(2)
+	m.move(source, heir, 1)
+	heir.oldest, heir.entries = heir.Newest(), nil
+	m.write(heir)
+	c := (&scriptedNode{feed: func(words []string) string {
+		if words[1] == "FEED" && words[2] == "0" {
+			return "-CLUSTERDOWN no member answers"
+		}
+		reply := m.answer(words)
+		if parts, isAhead := strings.CutPrefix(reply, "*4"); isAhead {
+			return "*5" + parts + "\r\n$1\r\n\x01"
+		}
+		return reply
+	}}).dial(t)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	came := errors.New("the heir's page has come")
+	err := c.Follow(ctx, []Cursor{Oldest, Oldest, Oldest}, func(page Page) error {
+		if page.Chain == 2 && len(page.Entries) > 0 {
+			return came
+		}
+		return nil
+	})
+	if err != came {
+		t.Fatal(err)
 	}
 }
