@@ -173,7 +173,7 @@ func (f *follower) askAhead(ctx context.Context, key string, chain int, cursor C
 	}
 	var p parser
 	parts := p.array(reply, 0)
-	if len(parts) < 4 {
+	if len(parts) != 4 && len(parts) != 5 {
 		return ahead{}, p.err
 	}
 	next := ahead{Cursor(p.text(parts[0])), p.text(parts[1]), view.Epoch(p.number(parts[2])), p.number(parts[3]) == 1, asked, ""}

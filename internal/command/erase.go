@@ -213,7 +213,8 @@ func (r *Redactor) Redact(rows kv.Batch) kv.Batch {
 	if t, found := kv.TenureIn(rows); found {
 		r.tenure = t
 	}
-	if r.tenure.Leftover && r.tenure.Stage == view.Idle || r.tenure.StageOf(r.Acquired) == view.Released {
+	ended := r.tenure.Leftover && r.tenure.Stage == view.Idle
+	if ended || r.Acquired != (view.Move{}) && r.tenure.StageOf(r.Acquired) == view.Released {
 		rows = withoutOtherSlots(rows, r.tenure.Slots)
 	}
 	for op := range rows.Ops() {
