@@ -45,11 +45,11 @@ func (c *Clock) respread(v vote) offset {
 	return shown
 }
 
-// inheritSpread is for a newcomer whose time no majority of the clocks shows. A time that a peer tells with a doubt
+// inheritSpread is for a newcomer whose time the clocks do not pin down. A time that a peer tells with a doubt
 // may be only the earliest, so any clock that is a few seconds later may be the right one.
 func (c *Clock) inheritSpread(v vote) {
 	b := c.belief
-	if b == nil || c.now >= b.heedsUntil || v.near(b.trusted) >= v.majority() || c.peers.doubtUntil(b.trusted) == 0 {
+	if b == nil || c.now >= b.heedsUntil || v.agreesWithin(c.lease) && !far(v.median(c.own), b.trusted) || c.peers.doubtUntil(b.trusted) == 0 {
 		return
 	}
 	for _, low := range v.lows {
