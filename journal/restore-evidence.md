@@ -26,7 +26,7 @@ So it tries all, settles what is decided, and tries the rest again. It was also 
 
 ## A horizon for each range
 
-A restore raises the chain's horizon to the present, and a merge spreads that to slots that were never lost. This is [still open](bugs/recover_merge_expires_fresh_ids.md).
+A restore raised the chain's horizon to the present, and [a merge spread that](bugs/recover_merge_expires_fresh_ids.md) to slots that were never lost.
 
 - **Keep the horizon, and exempt the other slots.** Unsafe beside `07516e4a`, whose moves drop every receipt below the horizon and leave the exemption standing. A repeat would pay twice.
   For instance: this release merges healthy slots in and exempts them; under an old head they split off and come back without their receipts. The horizon stands still for a day after a restore, so comparing it shows nothing.
@@ -35,12 +35,15 @@ A restore raises the chain's horizon to the present, and a merge spreads that to
 - **Answer from any receipt that is still there.** Safe, but an ID that was never applied is still refused, and `purge` could no longer take the horizon to say which replies are gone.
 - **Leave the horizon, and store a time for each restored range.** Sound, but `07516e4a` would not refuse those IDs, so it needs a format level.
 
-The last was drafted, and never compiled or run, since a new level ends roll-back and this bug only refuses. Its design:
+The last was built, once there was a format 10:
 
 1. The request that opens a restored chain names the slots that it may have served (`reachOf`), also in `openOthers`.
 2. From the new level, the head then leaves the horizon alone, and adds the range and the time to a list in a field `'l'` of the horizon's key.
 3. `expired` also refuses a UUIDv7 that is older than an item whose range has its slot. That is one more lookup for each such request, in a key that is in memory.
 4. `mergeShared` joins two chains' lists, and drops the items that the horizon has passed. `HorizonIn` counts the latest item, so B9 stays as cautious as it is.
+
+Step 2 as drafted had a flaw. The horizon rises at twice the speed of time at most, so after a restore from a week-old backup it would lag for a week,
+and keep replies that `purge` waits for. The restore therefore still raises it, to `request-retention` before the present.
 
 ## The model test
 

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/format"
@@ -21,8 +23,23 @@ type Caller struct {
 var errKnowsNoMoves = final(errors.New("this cluster's chains have split or merged, and this command is of a release that knows no moves; " +
 	"run it with the release that the nodes run"))
 
+var errRestoreTooOld = final(fmt.Errorf("this cluster is at format %d, which this command's release does not know; "+
+	"run the restore with the release that the nodes run", format.Ten))
+
 // admit refuses a request that the caller could misread the answer to. The replica is nil if the node lacks the request's chain.
-func (c Caller) admit(replica Replica) error {
+// A backup only copies a chain's rows, but a restore draws conclusions from them.
+func (c Caller) admit(act action, replica Replica) error {
+	if c.Knows < format.Ten && c.Settings().RequiredFormat >= format.Ten && act.restores() {
+		return errRestoreTooOld
+	}
+	return c.followsMoves(replica)
+}
+
+func (a action) restores() bool {
+	return a == actSeed || a == actStageTag || a == actStandBy || slices.Contains(steps, a) && a != actTrustIDs
+}
+
+func (c Caller) followsMoves(replica Replica) error {
 	if c.Knows >= format.Nine {
 		return nil
 	}
@@ -48,5 +65,5 @@ type readBy struct {
 }
 
 func (r readBy) Confirm(ticket chain.Ticket) bool {
-	return r.Replica.Confirm(ticket) && r.caller.admit(r.Replica) == nil
+	return r.Replica.Confirm(ticket) && r.caller.followsMoves(r.Replica) == nil
 }

@@ -107,7 +107,7 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 	if err == errOtherBackup {
 		return nil, unchanged(err)
 	} else if err == nil {
-		err = c.fill(ctx, l.filling().withBlindSpots(l.BlindSpots), request{Chain: id, Backup: l.seal(), AfterLoss: true})
+		err = c.fill(ctx, l.filling().withBlindSpots(l.BlindSpots), request{Chain: id, Backup: l.seal(), AfterLoss: true, Served: new(l.reachOf(id))})
 	}
 	if l.Waits = errors.Is(err, errWaits); err != nil && !l.Waits {
 		return nil, unfinished(err)

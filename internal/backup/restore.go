@@ -127,7 +127,7 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 			}
 			slots, _ := slotsIn(layout, id)
 			empty := s.lacking(slots)
-			return c.fill(ctx, filling.withBlindSpots(s.blindSpots(empty)), request{Chain: id, Backup: name, AfterLoss: len(empty) > 0 || s.isTorn()})
+			return c.fill(ctx, filling.withBlindSpots(s.blindSpots(empty)), request{Chain: id, Backup: name, AfterLoss: len(empty) > 0 || s.isTorn(), Served: &slots})
 		})
 	}
 	if err != nil {
@@ -371,6 +371,7 @@ func (f *filler) open(ctx context.Context) error {
 		if f.r.AfterLoss {
 			c.refresh(ctx)
 			f.r.Clocks, last = []time.Time{time.Now(), c.status.Load().Time}, awaiting(nil)
+			f.r.Retention = c.status.Load().Settings.RequestRetention
 		}
 		if err := f.add(ctx, last, true); err != nil {
 			return err

@@ -60,7 +60,7 @@ func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store,
 		audit(logger, conn, r)
 		var answer reply
 		replica := replicaOf(r.Chain)
-		err := caller.admit(replica)
+		err := caller.admit(r.Action, replica)
 		switch {
 		case err != nil:
 		case r.Action == actPurge:

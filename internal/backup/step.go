@@ -213,11 +213,21 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 		return append(effects, kv.ForgetRestoredEpoch()...), nil
 	}
 	effects = append(effects, kv.NoteRestoredEpoch(turn.Restart.Epoch)...)
-	if now := outvoted(turn.Time.Time(), s.Clocks); now.After(command.Horizon(state)) {
-		// Nobody knows which UUIDv7s were spent in the chain's last moments, so all earlier ones are refused (W6).
-		effects = append(effects, command.RaiseHorizon(now)...)
+	return append(effects, s.refuseEarlierIDs(state, turn)...), nil
+}
+
+// refuseEarlierIDs is needed since nobody knows which UUIDv7s were spent in the chain's last moments (B4).
+func (s *step) refuseEarlierIDs(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
+	now := outvoted(turn.Time.Time(), s.Clocks)
+	horizon := now
+	if turn.Format >= format.Ten && s.Served != nil && s.Served.Len() > 0 {
+		effects = command.RefuseIDsBefore(state, *s.Served, now)
+		horizon = now.Add(-s.Retention) // An old backup's would take days to catch up.
 	}
-	return effects, nil
+	if horizon.After(command.Horizon(state)) {
+		effects = append(effects, command.RaiseHorizon(horizon)...)
+	}
+	return effects
 }
 
 // outvoted returns the head's time, unless both other clocks say that it is well ahead, or behind. The horizon can never be taken back.

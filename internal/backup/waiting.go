@@ -114,7 +114,8 @@ func (l *loss) openOthers(ctx context.Context) error {
 			l.StillSealed = append(l.StillSealed, other)
 			continue
 		}
-		f := &filler{head: headLink{cluster: c}, at: answer.Restoration, r: request{Chain: other, Backup: answer.Restoration.Backup, AfterLoss: true}}
+		opening := request{Chain: other, Backup: answer.Restoration.Backup, AfterLoss: true, Served: new(l.reachOf(other))}
+		f := &filler{head: headLink{cluster: c}, at: answer.Restoration, r: opening}
 		err := f.open(ctx)
 		if f.head.close(); err != nil {
 			return err

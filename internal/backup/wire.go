@@ -111,6 +111,9 @@ type request struct {
 	Resume bool `json:"resume,omitempty"`
 	// AfterLoss says that the chain had taken writes which the backup lacks, from clients that are still there.
 	AfterLoss bool `json:"after_loss,omitempty"`
+	// Served are the slots for which it may have taken them. Retention is the cluster's, for request IDs.
+	Served    *view.Range   `json:"served,omitempty"`
+	Retention time.Duration `json:"retention,omitempty"`
 	// Spends says that the receipts among the rows come from other chains: see command.SpendAgain.
 	Spends bool `json:"spends,omitempty"`
 	// Clocks are the time of day by the command and by a manager, which can outvote that of a head with no mates.

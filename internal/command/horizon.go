@@ -37,13 +37,13 @@ func RaiseHorizon(to time.Time) kv.Batch {
 	return effects
 }
 
-// expired reports whether the receipt, if there ever was one, may have been forgotten.
+// expired reports whether the receipt, if there ever was one, may have been forgotten or lost.
 func expired(state kv.Reader, receiptKey []byte) bool {
 	if receiptKey[0] != kv.SpaceTimed {
 		return false
 	}
 	oldest := oldestKept(Horizon(state))
-	return bytes.Compare(receiptKey, oldest[:]) < 0
+	return bytes.Compare(receiptKey, oldest[:]) < 0 || predatesLoss(state, receiptKey)
 }
 
 // oldestKept is the one bound for both forgetting and refusing, so no ID falls between the two.

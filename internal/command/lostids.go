@@ -1,0 +1,63 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// A restore cannot know which UUIDv7s its slots had spent in their last moments, so those slots refuse all earlier ones (B4).
+// The horizon cannot say that, since a merge would spread it to slots that have lost nothing.
+
+// lostIDsField of horizonKey lists the losses, with the latest first.
+var lostIDsField = []byte{'l'}
+
+// idLoss is a time(6), and the first(2) and last(2) of the slots that refuse older UUIDv7s.
+type idLoss []byte
+
+const idLossLen = 6 + 2 + 2
+
+func (l idLoss) stamp() []byte { return l[:6] }
+
+func (l idLoss) time() time.Time { return time.UnixMilli(int64(binary.BigEndian.Uint64(l) >> 16)) }
+
+func (l idLoss) slots() view.Range {
+	return view.Range{First: view.Slot(binary.BigEndian.Uint16(l[6:])), Last: view.Slot(binary.BigEndian.Uint16(l[8:]))}
+}
+
+// RefuseIDsBefore returns the effects that make some slots refuse older UUIDv7s, in whichever chain they come to be.
+func RefuseIDsBefore(state kv.Reader, slots view.Range, before time.Time) (effects kv.Batch) {
+	oldest := oldestKept(before)
+	loss := binary.BigEndian.AppendUint16(oldest[1:], uint16(slots.First))
+	loss = binary.BigEndian.AppendUint16(loss, uint16(slots.Last))
+	effects.Add(joinIDLosses(state, loss))
+	return effects
+}
+
+// joinIDLosses adds a list to the chain's, and drops the losses that the horizon has passed.
+func joinIDLosses(state kv.Reader, more []byte) kv.Op {
+	own, _ := state.Get(horizonKey, lostIDsField)
+	losses := slices.Collect(slices.Chunk(slices.Concat(own, more), idLossLen))
+	oldest := oldestKept(Horizon(state))
+	losses = slices.DeleteFunc(losses, func(l []byte) bool { return len(l) < idLossLen || bytes.Compare(idLoss(l).stamp(), oldest[1:]) <= 0 })
+	if len(losses) == 0 {
+		return kv.Op{Kind: kv.Delete, Key: horizonKey, Field: lostIDsField}
+	}
+	slices.SortFunc(losses, func(a, b []byte) int { return bytes.Compare(b, a) })
+	return kv.Op{Kind: kv.Put, Key: horizonKey, Field: lostIDsField, Value: slices.Concat(slices.CompactFunc(losses, bytes.Equal)...)}
+}
+
+// predatesLoss reports whether a restore of its slot may have lost a key of kv.SpaceTimed.
+func predatesLoss(state kv.Reader, key []byte) bool {
+	list, _ := state.Get(horizonKey, lostIDsField)
+	for ; len(list) >= idLossLen && bytes.Compare(key[1:], idLoss(list).stamp()) < 0; list = list[idLossLen:] {
+		if !IsOutside(key, idLoss(list).slots()) {
+			return true
+		}
+	}
+	return false
+}

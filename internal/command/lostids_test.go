@@ -1,0 +1,51 @@
+package command
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// B4
+func TestALossOfIDsStaysWithItsSlots(t *testing.T) {
+	d := newDB(t)
+	minute := func(n int) time.Time { return d.now.Time().Add(time.Duration(n-60) * time.Minute) }
+	expect := func(refused bool, tag string, at time.Time) {
+		t.Helper()
+		id, stamp := uuid.Must(uuid.NewV7()), oldestKept(at)
+		copy(id[:], stamp[1:])
+		got := string(d.append(nil, toArgs("TXN", "{"+tag+"}", id.String(), "2", "INCR", "{"+tag+"}coins")))
+		if strings.HasPrefix(got, "-IDEXPIRED") != refused || !refused && got[0] == '-' {
+			t.Errorf("%s's ID from %v gets %q", tag, at.Sub(minute(0)), got)
+		}
+	}
+	mergeLost := func(tag string, at time.Time) {
+		slot, other := SlotOfTag([]byte(tag)), kv.NewMemory()
+		slots := view.Range{First: slot, Last: slot}
+		other.Apply(RefuseIDsBefore(other, slots, at))
+		if got := HorizonIn(other.Dump()); !got.Equal(at) {
+			t.Errorf("a move of those rows shows traces since %v, and not %v", got, at)
+		}
+		d.state.Apply(InstallRestored(d.state, kv.Turn{}, Portion{Slots: slots}.Filter(other.Dump())))
+	}
+	mergeLost("a", minute(20))
+	mergeLost("b", minute(10))
+	mergeLost("a", minute(5))
+	for tag, lost := range map[string]time.Time{"a": minute(20), "b": minute(10)} {
+		expect(true, tag, lost.Add(-time.Millisecond))
+		expect(false, tag, lost)
+	}
+	expect(false, "c", minute(1))
+
+	d.state.Apply(RaiseHorizon(minute(10)))
+	mergeLost("a", minute(20))
+	expect(true, "a", minute(19))
+	if list, _ := d.state.Get(horizonKey, lostIDsField); len(list) != idLossLen {
+		t.Errorf("the chain keeps %d losses, and needs one", len(list)/idLossLen)
+	}
+}
