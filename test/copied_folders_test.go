@@ -17,13 +17,19 @@ import (
 
 func TestManagersOnRestoredFoldersLetNoLoneMemberTakeOver(t *testing.T) {
 	t.Parallel()
-	expectNoTakeoverAfter(t, replaceWithCopy)
+	expectNoTakeoverAfter(t, 4, replaceWithCopy)
+}
+
+// Three members of five need no bar, and are most of the witnesses.
+func TestManagersOnRestoredFoldersLetNoMajorityGoOn(t *testing.T) {
+	t.Parallel()
+	expectNoTakeoverAfter(t, 2, replaceWithCopy)
 }
 
 // rsync leaves the files that have not changed alone.
 func TestManagersWhoseLogsWerePutBackLetNoLoneMemberTakeOver(t *testing.T) {
 	t.Parallel()
-	expectNoTakeoverAfter(t, func(t *testing.T, m *cluster.Process) {
+	expectNoTakeoverAfter(t, 4, func(t *testing.T, m *cluster.Process) {
 		path := filepath.Join(m.Dir, "raft.db")
 		log, err := os.ReadFile(path)
 		must(t, err)
@@ -31,12 +37,12 @@ func TestManagersWhoseLogsWerePutBackLetNoLoneMemberTakeOver(t *testing.T) {
 	})
 }
 
-// For all that such managers can tell, the four have gone on without the fifth, in a view that the copies lack.
-func expectNoTakeoverAfter(t *testing.T, restoreManager func(*testing.T, *cluster.Process)) {
+// For all that such managers can tell, the silent nodes have gone on without the rest, in a view that the copies lack.
+func expectNoTakeoverAfter(t *testing.T, silent int, restoreManager func(*testing.T, *cluster.Process)) {
 	f := &forgetful{T: t, Cluster: clustertest.Start(t, cluster.Config{Nodes: 5, Settings: view.Settings{Chains: 1}})}
 	awaitWhole(t, f.Cluster)
 	f.set("old")
-	lone, away := f.Nodes()[0], f.Nodes()[1:]
+	lone, away := f.Nodes()[0], f.Nodes()[1:1+silent]
 	kill(f.Managers()...)
 	kill(away...)
 	for _, m := range f.Managers() {

@@ -44,6 +44,8 @@ type acceptor struct {
 	uprooted         *control.Uprooting // likewise, as of its last answer
 	// sure says that it is a manager which has called as one that is sure of its disk (M11).
 	sure bool
+	// files are what that manager last said of its folder. They are nil until it has called.
+	files *control.Files
 }
 
 type holdFunc func(context.Context, control.NoteRequest) (control.NoteReply, error)
@@ -131,7 +133,7 @@ func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *
 		request := control.NoteRequest{Manager: self.Manager, Sender: self.Sender, Managers: self.Managers, To: self.To, Peers: self.Peers,
 			Placed: self.Placed, Group: n.keeper.Note().Panel.Group, Note: n.keeper.Outgoing(), Knows: format.Known}
 		request.Note.Term = max(request.Note.Term, n.foreseen)
-		request.Unsure = n.unsure()
+		request.Unsure, request.Files = n.unsure(), n.files
 		asked := time.Now()
 		n.mu.Unlock()
 		call, cancel := context.WithTimeout(ctx, n.timing().Dial(noteTimeout))

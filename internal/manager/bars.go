@@ -48,8 +48,12 @@ func (m *manager) spreadBars(ctx context.Context) {
 // deposed without knowing it could leave out a bar, so it confirms its majority first.
 func (m *manager) brief(ctx context.Context, request control.BriefingRequest) (arbiter.Briefing, error) {
 	err := m.majority.confirm(ctx)
-	if err == nil && request.Unsure {
-		m.observer.look(func(s *state, v sight) { err = plan.Vouch(s.Plan, v.seen) })
+	check := plan.MayBrief
+	if request.Unsure {
+		check = plan.Vouch
+	}
+	if err == nil {
+		m.observer.look(func(s *state, v sight) { err = check(s.Plan, v.seen) })
 	}
 	if err != nil {
 		return arbiter.Briefing{}, err

@@ -125,7 +125,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	m.machine = newMachine(m.applied)
-	m.observer = newObserver(m.hub, m.machine, roster.names)
+	m.observer = newObserver(m.hub, m.machine, roster.names, m.noteReplicator.replaced)
 	if err := folder.replay(m.machine); err != nil {
 		return err
 	}

@@ -34,7 +34,8 @@ type noteReplicator struct {
 
 	mu        sync.Mutex
 	keeper    *notes.Keeper
-	foreseen  uint64 // see foresee
+	files     control.Files // M11
+	foreseen  uint64        // see foresee
 	managers  map[string]*acceptor
 	witnesses map[string]*acceptor
 	news      chan struct{} // closed and replaced when the note grows, or an acceptor answers or fails
@@ -61,9 +62,7 @@ func (n *noteReplicator) hold(request control.NoteRequest) (held notes.Note, err
 	if err := n.admit(request.Caller(), request.OnlyReads()); err != nil {
 		return held, err
 	}
-	if !request.Unsure {
-		n.hearSure(request.Manager)
-	}
+	n.hearOfFolder(request)
 	request.Group = "" // A manager with an empty disk must find its note without it.
 	return n.held.Hold(request)
 }

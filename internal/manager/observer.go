@@ -16,6 +16,7 @@ type observer struct {
 	hub      *control.Hub
 	machine  *machine
 	managers []string
+	replaced func() plan.Replaced
 
 	mu       sync.Mutex
 	term     uint64 // the term in which this manager leads, or 0
@@ -24,8 +25,8 @@ type observer struct {
 	heard    map[string]control.Heard // what seen has been given
 }
 
-func newObserver(hub *control.Hub, machine *machine, managers []string) *observer {
-	o := &observer{hub: hub, machine: machine, managers: managers}
+func newObserver(hub *control.Hub, machine *machine, managers []string, replaced func() plan.Replaced) *observer {
+	o := &observer{hub: hub, machine: machine, managers: managers, replaced: replaced}
 	o.lead(0)
 	return o
 }
@@ -54,8 +55,10 @@ type sight struct {
 }
 
 func (o *observer) look(use func(*state, sight)) {
+	replaced := o.replaced()
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.seen.Doubt(replaced)
 	// In the other order, a report could know a view that the state does not (M4).
 	reports := o.hub.Heard()
 	current := o.machine.state()

@@ -7,12 +7,14 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/origin"
+	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // This file is M11. All managers together can release a bar with no witness (V7), but all of them may have been put back to an
 // earlier time. So a manager is unsure, and releases no bar, unless its folder has stayed in place since it was last sure.
+// If several run on other files than their own, the leader also holds views back.
 
 // vouchForFolder makes the manager sure at once if the folder is as its last sure process left it.
 // It returns the folder's stamp, which is zero if there is none.
@@ -22,11 +24,31 @@ func (m *manager) vouchForFolder() origin.Stamp {
 	if err == nil {
 		last, err = origin.Recall[origin.Stamp](m.Dir)
 	}
+	if err == nil && last == nil && m.folder.isNew() {
+		last = new(origin.Stamp)
+		err = origin.Keep(m.Dir, last) // It must not pass for its own once it has caught up from a copy.
+	}
 	if err != nil {
 		m.Logger.Warn("cannot tell whether this folder has stayed in place", "error", err)
 	}
 	m.arbiter.Unsure.Store(last == nil || *last != stamp)
+	m.noteReplicator.setFiles(filesOf(last, stamp))
 	return stamp
+}
+
+func filesOf(last *origin.Stamp, now origin.Stamp) control.Files {
+	switch {
+	case last == nil || last.File == now.File:
+		return control.OwnFiles
+	case *last == origin.Stamp{}:
+		return control.NewFiles
+	}
+	return control.CopiedFiles
+}
+
+func (f *folder) isNew() bool {
+	last, err := f.log.LastIndex()
+	return err == nil && last == 0
 }
 
 // stampFolder includes the log, since a restore may replace only the files that have changed.
@@ -50,7 +72,7 @@ func (m *manager) awaitVouching(ctx context.Context, stamp origin.Stamp) {
 	}
 	reminder := time.AfterFunc(10*time.Second, func() {
 		if m.machine.state().Plan.Initialized() {
-			m.Logger.Warn("this manager cannot tell that its disk is not an old one; until half of the witnesses have reported " +
+			m.Logger.Warn("this manager cannot tell that its disk is not an old one; until enough nodes have reported " +
 				"to a leader or been declared lost, it helps no minority to take a chain over")
 		}
 	})
@@ -64,6 +86,7 @@ func (m *manager) awaitVouching(ctx context.Context, stamp origin.Stamp) {
 		m.Logger.Warn("cannot store that this folder is current", "error", err)
 	}
 	m.arbiter.Unsure.Store(false)
+	m.noteReplicator.setFiles(control.OwnFiles)
 }
 
 func (m *manager) leaderVouches(ctx context.Context) bool {
@@ -77,13 +100,48 @@ func (m *manager) leaderVouches(ctx context.Context) bool {
 	return m.client.Call(ctx, m.roster.addr(string(leader)), control.BriefingPath, request, &struct{}{}) == nil
 }
 
-// hearSure notes that another manager is sure.
-func (n *noteReplicator) hearSure(manager string) {
+func (n *noteReplicator) setFiles(files control.Files) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if a := n.managers[manager]; a != nil {
-		a.sure = true
+	n.files = files
+}
+
+// hearOfFolder notes what another manager says of its folder.
+func (n *noteReplicator) hearOfFolder(request control.NoteRequest) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if a := n.managers[request.Manager]; a != nil {
+		a.sure, a.files = a.sure || !request.Unsure, &request.Files
 	}
+}
+
+// replaced counts this manager and all that have called it. Each calls every other before it first votes (M3).
+func (n *noteReplicator) replaced() plan.Replaced {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	all := []control.Files{n.files}
+	for _, a := range n.managers {
+		if a.files != nil {
+			all = append(all, *a.files)
+		}
+	}
+	return replacedAmong(all)
+}
+
+func replacedAmong(managers []control.Files) plan.Replaced {
+	on := map[control.Files]int{}
+	for _, files := range managers {
+		on[files]++
+	}
+	switch {
+	case on[control.NewFiles] == len(managers): // They have all that they know from `picket init`, or from a rebuild.
+		return plan.FewReplaced
+	case on[control.OwnFiles] == 0:
+		return plan.AllReplaced
+	case len(managers)-on[control.OwnFiles] > 1:
+		return plan.SeveralReplaced
+	}
+	return plan.FewReplaced
 }
 
 // mostAreSure reports whether the others that are sure are a majority of all. One of them then has each committed change.

@@ -150,6 +150,8 @@ func (c *draft) diagnose() Diagnosis {
 			}
 		}
 		return d
+	case len(c.heldBackBy) > 0 && (c.needsRecovery() || c.disputed()):
+		return c.diagnoseDoubt()
 	case c.needsRecovery() && c.mayRunTwice():
 		return c.diagnoseMove()
 	case c.needsRecovery() && c.running() == 0 && c.twinsNeedBar():

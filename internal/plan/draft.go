@@ -15,14 +15,15 @@ import (
 type draft struct {
 	*planner
 	Chain
-	members   []member // of View
-	weight    *history
-	cell      *cell
-	changedAt time.Time
-	changed   bool
-	issued    bool     // View is new in this batch
-	suspects  []string // see noteSuspects
-	inherited []string // those of Rivals that hold a history of another chain
+	members    []member // of View
+	weight     *history
+	cell       *cell
+	changedAt  time.Time
+	changed    bool
+	issued     bool     // View is new in this batch
+	suspects   []string // see noteSuspects
+	heldBackBy []string // see holdingBack
+	inherited  []string // those of Rivals that hold a history of another chain
 }
 
 // member is a member of the newest view, with the evidence on it.
@@ -212,8 +213,11 @@ func (c *draft) keepsEnoughProven(keep group) bool {
 }
 
 // issue makes the next view: the members kept, in their order, and then the newcomers (V2).
-// If that view has to wait for a bar (V7) it is not made, and a later round will ask for it again.
+// If that view has to wait for a bar (V7) or for some nodes (M11) it is not made, and a later round will ask for it again.
 func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
+	if len(c.heldBackBy) > 0 {
+		return
+	}
 	next := view.View{Chain: c.View.Chain, Number: c.View.Number + 1, LongestLease: c.settings.LongestLease(), Sizes: c.View.Sizes}
 	for _, m := range c.among(keep) {
 		next.Members = append(next.Members, m.Member)

@@ -75,6 +75,7 @@ func surveyAwake(s *State, seen *Observations, now time.Time) *planner {
 		}
 		for _, id := range f.chainsOf[k.id] {
 			c := p.read(s.Chains[id])
+			c.heldBackBy = seen.holdingBack(s, s.Chains[id])
 			c.weight = &seen.weighed[id]
 			k.add(nil, c)
 		}

@@ -86,6 +86,7 @@ func (p *planner) reviewCluster(s *State, seen *Observations) []Change {
 // mend takes the one most urgent step that concerns this chain alone.
 func (c *draft) mend() {
 	switch {
+	case len(c.heldBackBy) > 0:
 	case c.needsFirstView():
 		c.issueFirstView()
 	case c.needsRecovery() && c.mayRunTwice():

@@ -17,6 +17,7 @@ type Observations struct {
 	histories       map[string]view.History
 	regionOutAt     map[string]time.Time // when most of a region's nodes were last away
 	cellsReviewedAt time.Time
+	replaced        Replaced
 	arbitration
 	weights
 	rest

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/arbiter"
+	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -64,7 +65,7 @@ func (n *node) askForBriefing() {
 	n.after(100*ms, n.askForBriefing)
 	knows := n.memory
 	n.call(nil, func() func() {
-		if !n.manager.leading {
+		if !n.manager.leading || plan.MayBrief(n.manager.state, n.manager.seen) != nil {
 			return nil
 		}
 		briefing, err := n.manager.state.Brief(n.asArbiter(), knows.history)

@@ -48,7 +48,7 @@ func (f *Failure) Error() string {
 // Half of the others go on to the stories of the feed and of damaged logs, and the rest to two of an operator.
 // One in eight ends with the story of restarts from most disks.
 // One seed in 16 also has the story of the time of day, one in 32 that of shared clocks, one in 128 that of splits and merges,
-// one in 256 that of their setbacks, one in 64 that of three regions, and one in 64 that of a chain's end.
+// one in 256 that of their setbacks, and one in 64 each those of three regions, of a chain's end and of copied managers.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
 	first := w.play(func() {
@@ -74,6 +74,12 @@ func Run(seed uint64, options Options) Result {
 		w.tracef("the story of a chain's end begins")
 		w.result = first
 		first = w.play(w.endingAChain)
+	}
+	if first.Failure == nil && seed%copiedManagersEvery == firstCopiedManagersSeed {
+		w = newWorld(seed, copiedManagersStory, options)
+		w.tracef("the story of copied managers begins")
+		w.result = first
+		first = w.play(w.copyingManagers)
 	}
 	if first.Failure == nil && seed%16 == 7 {
 		w = newWorld(seed, 9, options)
