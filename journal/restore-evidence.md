@@ -44,6 +44,7 @@ The last was built, once there was a format 10:
 
 Step 2 as drafted had a flaw. The horizon rises at twice the speed of time at most, so after a restore from a week-old backup it would lag for a week,
 and keep replies that `purge` waits for. The restore therefore still raises it, to `request-retention` before the present.
+And `TestCostDoesNotGrowWithTheCollection` refused step 3's ninth lookup for a purchase, so the list follows the horizon in its own row, and each raise prunes it.
 
 ## The model test
 

@@ -217,17 +217,12 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 }
 
 // refuseEarlierIDs is needed since nobody knows which UUIDv7s were spent in the chain's last moments (B4).
-func (s *step) refuseEarlierIDs(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
+func (s *step) refuseEarlierIDs(state kv.Reader, turn kv.Turn) kv.Batch {
 	now := outvoted(turn.Time.Time(), s.Clocks)
-	horizon := now
 	if turn.Format >= format.Ten && s.Served != nil && s.Served.Len() > 0 {
-		effects = command.RefuseIDsBefore(state, *s.Served, now)
-		horizon = now.Add(-s.Retention) // An old backup's would take days to catch up.
+		return command.RefuseIDsBefore(state, *s.Served, now, s.Retention)
 	}
-	if horizon.After(command.Horizon(state)) {
-		effects = append(effects, command.RaiseHorizon(horizon)...)
-	}
-	return effects
+	return command.RaiseHorizon(state, now)
 }
 
 // outvoted returns the head's time, unless both other clocks say that it is well ahead, or behind. The horizon can never be taken back.

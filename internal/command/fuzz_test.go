@@ -115,7 +115,7 @@ var (
 func furnished(t fatal) *kv.Memory {
 	d := newDB(t)
 	d.now = fuzzEpoch
-	d.state.Apply(RaiseHorizon(fuzzEpoch.Time().AddDate(0, 0, -1)))
+	d.state.Apply(RaiseHorizon(d.state, fuzzEpoch.Time().AddDate(0, 0, -1)))
 	for _, tag := range []string{"{t}", "{u}"} {
 		for _, line := range []string{"SET n 100", "SET s text PX 5", "HSET h a 100 b 1", "SADD m a b", "ZADD z 1 a 2 b", "XADD x 1 a b", "XADD x 2 a b", "SETRANGE large 1048575 x"} {
 			words := strings.Fields(line)

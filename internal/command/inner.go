@@ -87,16 +87,13 @@ func InnerIn(effects kv.Batch) iter.Seq[Inner] {
 // HorizonIn returns the horizon that an entry's effects set, or the zero time. A loss of IDs counts, since it too keeps traces out.
 func HorizonIn(effects kv.Batch) (horizon time.Time) {
 	for op := range effects.Ops() {
-		var set time.Time
-		switch {
-		case op.Kind != kv.Put || !bytes.Equal(op.Key, horizonKey):
-		case len(op.Field) == 0:
-			set = parseHorizon(op.Value)
-		case bytes.Equal(op.Field, lostIDsField) && len(op.Value) >= idLossLen:
-			set = idLoss(op.Value).time()
+		if op.Kind != kv.Put || !bytes.Equal(op.Key, horizonKey) || len(op.Field) > 0 {
+			continue
 		}
-		if set.After(horizon) {
-			horizon = set
+		var losses []byte
+		horizon, losses = parseHorizon(op.Value)
+		if len(losses) >= idLossLen {
+			horizon = idLoss(losses).time()
 		}
 	}
 	return horizon

@@ -88,10 +88,9 @@ func (x *execution) mergeShared(op kv.Op) {
 	case bytes.Equal(op.Field, erasuresField):
 		// A receipt is compared only with the tombstones of its own slot. So it is enough that the count never falls for any slot (X2).
 		x.raiseNumber(horizonKey, erasuresField, op.Value)
-	case bytes.Equal(op.Field, lostIDsField):
-		x.draft.add(joinIDLosses(x.state, op.Value))
-	case len(op.Field) == 0 && parseHorizon(op.Value).After(Horizon(x.state)):
-		for op := range RaiseHorizon(parseHorizon(op.Value)).Ops() {
+	case len(op.Field) == 0:
+		horizon, losses := parseHorizon(op.Value)
+		for op := range joinHorizon(x.state, horizon, losses).Ops() {
 			x.draft.add(op)
 		}
 	}

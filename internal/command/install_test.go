@@ -121,8 +121,8 @@ func TestAnIDThatEitherChainHasForgottenStaysRefused(t *testing.T) {
 	for _, forgets := range []int{0, 1} {
 		chains, line := []*db{newDB(t), newDB(t)}, fmt.Sprintf("TXN {a} %s 2 INCR {a}n", uuid.Must(uuid.NewV7()))
 		chains[0].say(line)
-		chains[forgets].state.Apply(RaiseHorizon(time.Now().Add(time.Second)))
-		chains[1-forgets].state.Apply(RaiseHorizon(time.Now().Add(-time.Hour)))
+		chains[forgets].state.Apply(RaiseHorizon(chains[forgets].state, time.Now().Add(time.Second)))
+		chains[1-forgets].state.Apply(RaiseHorizon(chains[1-forgets].state, time.Now().Add(-time.Hour)))
 		moveSlots(chains[0], chains[1], allSlots, nil)
 		if got := chains[1].say(line); !strings.HasPrefix(got, "-IDEXPIRED") {
 			t.Errorf("once chain %d has forgotten it, a repeat gets %s", forgets, got)
@@ -157,7 +157,7 @@ func TestADeliveryFindsItsOutcomeWhereverItsSlotHasGone(t *testing.T) {
 		home.chains = 2
 		for id, d := range chains {
 			d.chain, d.chains = view.ChainID(id), 2
-			d.state.Apply(RaiseHorizon(time.Now().Add(time.Hour))) // So only the inboxes remember.
+			d.state.Apply(RaiseHorizon(d.state, time.Now().Add(time.Hour))) // So only the inboxes remember.
 		}
 		tags, owners := []string{"{b}", "{c}", "{d}", "{e}"}, map[view.Slot]view.ChainID{}
 		for _, tag := range tags {

@@ -37,9 +37,8 @@ import (
 //	'c' 'c'                       (empty)               a stamp(8), and the kv key that the recount has got to (E5)
 //	'c' 'e'                       a kv key and an item  how much of it pending transfers have taken
 //	                              0 hash(16) part(1)    the serial of a pending part of a transfer with payees (T9)
-//	'c' 'h'                       (empty)               the horizon (W6)
+//	'c' 'h'                       (empty)               the horizon (W6), and the later times of restored slots: see lostids.go
 //	                              'e'                   count of erasures
-//	                              'l'                   times before which some slots refuse UUIDv7s: see lostids.go
 //	                              'u'                   (empty): the chain has blind spots (B10)
 //	                              'u' home(4) away(4)   (empty): one of them, as two ranges of slots; the field ends with its Until
 //	'c' 'i' route                 (empty)               the floor(8) of the inbox for that route (T6), and see inboxHeader

@@ -12,9 +12,7 @@ import (
 
 // A restore cannot know which UUIDv7s its slots had spent in their last moments, so those slots refuse all earlier ones (B4).
 // The horizon cannot say that, since a merge would spread it to slots that have lost nothing.
-
-// lostIDsField of horizonKey lists the losses, with the latest first.
-var lostIDsField = []byte{'l'}
+// From format 10, a list of such losses follows the horizon in its row, with the latest first.
 
 // idLoss is a time(6), and the first(2) and last(2) of the slots that refuse older UUIDv7s.
 type idLoss []byte
@@ -30,30 +28,24 @@ func (l idLoss) slots() view.Range {
 }
 
 // RefuseIDsBefore returns the effects that make some slots refuse older UUIDv7s, in whichever chain they come to be.
-func RefuseIDsBefore(state kv.Reader, slots view.Range, before time.Time) (effects kv.Batch) {
+// They also bring the horizon within the retention of that time, since an old backup's would take days to catch up.
+func RefuseIDsBefore(state kv.Reader, slots view.Range, before time.Time, retention time.Duration) kv.Batch {
 	oldest := oldestKept(before)
 	loss := binary.BigEndian.AppendUint16(oldest[1:], uint16(slots.First))
 	loss = binary.BigEndian.AppendUint16(loss, uint16(slots.Last))
-	effects.Add(joinIDLosses(state, loss))
-	return effects
+	return joinHorizon(state, before.Add(-retention), loss)
 }
 
-// joinIDLosses adds a list to the chain's, and drops the losses that the horizon has passed.
-func joinIDLosses(state kv.Reader, more []byte) kv.Op {
-	own, _ := state.Get(horizonKey, lostIDsField)
-	losses := slices.Collect(slices.Chunk(slices.Concat(own, more), idLossLen))
-	oldest := oldestKept(Horizon(state))
-	losses = slices.DeleteFunc(losses, func(l []byte) bool { return len(l) < idLossLen || bytes.Compare(idLoss(l).stamp(), oldest[1:]) <= 0 })
-	if len(losses) == 0 {
-		return kv.Op{Kind: kv.Delete, Key: horizonKey, Field: lostIDsField}
-	}
+// lossesAfter puts a list in order, and drops the losses that the horizon has passed.
+func lossesAfter(horizon time.Time, list []byte) []byte {
+	losses := slices.Collect(slices.Chunk(list, idLossLen))
+	losses = slices.DeleteFunc(losses, func(l []byte) bool { return len(l) < idLossLen || !idLoss(l).time().After(horizon) })
 	slices.SortFunc(losses, func(a, b []byte) int { return bytes.Compare(b, a) })
-	return kv.Op{Kind: kv.Put, Key: horizonKey, Field: lostIDsField, Value: slices.Concat(slices.CompactFunc(losses, bytes.Equal)...)}
+	return slices.Concat(slices.CompactFunc(losses, bytes.Equal)...)
 }
 
 // predatesLoss reports whether a restore of its slot may have lost a key of kv.SpaceTimed.
-func predatesLoss(state kv.Reader, key []byte) bool {
-	list, _ := state.Get(horizonKey, lostIDsField)
+func predatesLoss(key, list []byte) bool {
 	for ; len(list) >= idLossLen && bytes.Compare(key[1:], idLoss(list).stamp()) < 0; list = list[idLossLen:] {
 		if !IsOutside(key, idLoss(list).slots()) {
 			return true

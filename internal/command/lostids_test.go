@@ -27,7 +27,7 @@ func TestALossOfIDsStaysWithItsSlots(t *testing.T) {
 	mergeLost := func(tag string, at time.Time) {
 		slot, other := SlotOfTag([]byte(tag)), kv.NewMemory()
 		slots := view.Range{First: slot, Last: slot}
-		other.Apply(RefuseIDsBefore(other, slots, at))
+		other.Apply(RefuseIDsBefore(other, slots, at, time.Hour))
 		if got := HorizonIn(other.Dump()); !got.Equal(at) {
 			t.Errorf("a move of those rows shows traces since %v, and not %v", got, at)
 		}
@@ -42,10 +42,10 @@ func TestALossOfIDsStaysWithItsSlots(t *testing.T) {
 	}
 	expect(false, "c", minute(1))
 
-	d.state.Apply(RaiseHorizon(minute(10)))
-	mergeLost("a", minute(20))
+	d.state.Apply(RaiseHorizon(d.state, minute(10)))
 	expect(true, "a", minute(19))
-	if list, _ := d.state.Get(horizonKey, lostIDsField); len(list) != idLossLen {
+	mergeLost("a", minute(20))
+	if _, list := horizonAndLosses(d.state); len(list) != idLossLen {
 		t.Errorf("the chain keeps %d losses, and needs one", len(list)/idLossLen)
 	}
 }

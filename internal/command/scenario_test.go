@@ -30,7 +30,7 @@ func TestScenarios(t *testing.T) {
 			case "horizon":
 				var ms int64
 				td.ScanArgs(t, "ms", &ms)
-				d.state.Apply(RaiseHorizon(time.UnixMilli(ms)))
+				d.state.Apply(RaiseHorizon(d.state, time.UnixMilli(ms)))
 				return Horizon(d.state).UTC().Format(time.RFC3339Nano)
 			case "deliver", "settle":
 				return courier.run(t, d, td)
@@ -124,7 +124,7 @@ func TestDiskFormatIsStable(t *testing.T) {
 	d.do(strings.Fields("TXN {t} 00000000-03e8-7000-8000-000000000001 4 SET {t}s v GET")...)
 	d.now = 1000
 	d.do(strings.Fields("TXN {t} timed 4 HSET {t}e f v 6 HPEXPIRE {t}e 1 FIELDS 1 f 3 PEXPIRE {t}e 2")...)
-	d.state.Apply(RaiseHorizon(time.UnixMilli(999)))
+	d.state.Apply(RaiseHorizon(d.state, time.UnixMilli(999)))
 	datadriven.RunTest(t, "testdata/format", func(*testing.T, *datadriven.TestData) string {
 		var out strings.Builder
 		for op := range d.state.Dump().Ops() {

@@ -51,7 +51,7 @@ func (d *db) restore(backup kv.Batch) {
 	d.view++
 }
 
-func (p pair) expire() { p.away.state.Apply(RaiseHorizon((p.home.now + 1000).Time())) }
+func (p pair) expire() { p.away.state.Apply(RaiseHorizon(p.away.state, (p.home.now + 1000).Time())) }
 
 // ending restores the home, and returns the first word of its pending transfer's outcome.
 func (p pair) ending(backup kv.Batch, id string) string {
@@ -176,7 +176,7 @@ func TestARefundShowsWithoutItsReceipt(t *testing.T) {
 		p := newPair(t)
 		p.away.say(fmt.Sprint("SET {b}gems ", boolean(done).number))
 		number := p.begin(uuid.Must(uuid.NewV7()).String())
-		p.home.state.Apply(RaiseHorizon((p.home.now + 3600_000).Time()))
+		p.home.state.Apply(RaiseHorizon(p.home.state, (p.home.now + 3600_000).Time()))
 		if s, found := SettlementIn(p.carry(number)); !found || s.Refunded == done {
 			t.Errorf("done: %t, and its entry says %+v", done, s)
 		}

@@ -50,14 +50,14 @@ func (h *horizon) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 		if now := turn.Earliest().Time(); now.Before(start) {
 			start = now
 		}
-		return command.RaiseHorizon(start.Add(-retention))
+		return command.RaiseHorizon(state, start.Add(-retention))
 	}
 	lag := turn.Earliest().Time().Add(-retention).Sub(current)
 	if h.hurry = 0; lag > 2*h.usualWait() {
 		h.hurry = max(elapsed+elapsed, h.settings().Lease/4)
 	}
 	if step := min(lag, 2*elapsed); step > 0 {
-		return command.RaiseHorizon(current.Add(step))
+		return command.RaiseHorizon(state, current.Add(step))
 	}
 	return nil
 }

@@ -64,7 +64,7 @@ func (w *clientWrite) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) 
 func TestATransferThatTookGoodsEndsInItsOutcomeOrInDoubt(t *testing.T) {
 	for name, meanwhile := range map[string]func(*kv.Memory, *clientWrite){
 		"nothing":            func(*kv.Memory, *clientWrite) {},
-		"the ID expires":     func(state *kv.Memory, _ *clientWrite) { state.Apply(command.RaiseHorizon(time.UnixMilli(2000))) },
+		"the ID expires":     func(state *kv.Memory, _ *clientWrite) { state.Apply(command.RaiseHorizon(state, time.UnixMilli(2000))) },
 		"the write declines": func(_ *kv.Memory, w *clientWrite) { w.declines = true },
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -11,4 +11,4 @@ Scripts: `recover_merge_expires_fresh_ids`. **Fixed,** from format 10.
 - **Cause.** The restore raised the chain's horizon to the present, and `mergeShared` keeps the higher horizon for all slots.
 - **Fix.** The restore stores [a time for just the slots that it may have served](../restore-evidence.md#a-horizon-for-each-range), and merges join those lists.
 - **Test.** `TestALostChainCostsNoOtherChainItsRequestIDs` in `test`, and `TestALossOfIDsStaysWithItsSlots` in `internal/command`.
-- **Cost.** [Format 10](../format-ten.md). Each request with a UUIDv7 makes one more lookup, in a key that is in memory. A restore below format 10 still raises the horizon.
+- **Cost.** [Format 10](../format-ten.md). A restore below format 10 still raises the horizon.
