@@ -139,6 +139,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [restore-cases](restore-cases.md): the rare cases and mechanisms of backups and restores
 - [feed-order](feed-order.md): ordering feeds whose hand-overs are gone
 - [restore-evidence](restore-evidence.md): what a lost chain's restore goes by
+- [format-ten](format-ten.md): which commands of the release before are refused at format 10
 - [export](export.md): a backup as JSON lines, with exact totals
 - [import](import.md): moving in from Redis by scanning, not by replication
 - [following-redis](following-redis.md): how `import --follow` hears of changes, and when "safe" is true

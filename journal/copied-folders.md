@@ -27,8 +27,22 @@ Managers take the strict test because a false alarm costs them little: it matter
 - *Count every copy as restored.* A copy of a whole cluster would then wait for `picket node moved`, though its originals rightly run on. So a node with none of the same `--managers` is exempt.
 
 **Wrong guesses, which independent testing showed.** That [any true disk](bugs/mirror_stale_true_disk_excuses_copies.md) bounds a gap; that [an empty folder](bugs/mirror_one_empty_twin_forks.md) has stayed put;
-that every restore [touches the anchor](bugs/mirror_managers_put_back_in_place_fork.md); and that [every fork needs a bar](bugs/mirror_unsure_managers_fork_with_few_witnesses.md). The last is open.
+that every restore [touches the anchor](bugs/mirror_managers_put_back_in_place_fork.md); and that [every fork needs a bar](bugs/mirror_unsure_managers_fork_with_few_witnesses.md).
 The file system says that a folder is a copy, but not of when, so [a current copy can halt a sound chain](bugs/mirror_late_copy_halts_sound_chain.md).
 
 **Measured.** With plain `cp -a`, each of the three scripts showed its bug before, and not in one run after. Each now stages what is left.
 Reboots, new mounts and other machine IDs were not run. A kernel before 6.8 reuses mount IDs, so a device that is swapped with no reboot may go unseen.
+
+## How far to doubt the managers
+
+Holding back bars left two forks: a view that needs no bar, and a bar that the cut-off witnesses release themselves. Any forgotten view has kept some member of the last remembered one,
+so the word of every member rules it out, and nothing less does. The question was when to demand that. All of this was reasoned.
+
+| Demand it when | Why not, or why |
+|---|---|
+| The leader is unsure | After every reboot of the managers, one dead node would stop its chains until an operator came |
+| The leader's folder is a copy | One old disk is an ordinary fault, which M3 covers. And a true disk that missed the change would lead, with no doubt at all |
+| Two folders are copies or new | Two wiped managers beside a current one would wait for every dead node. They now wait only for half of the witnesses |
+| **No manager in touch has its own files, and one has a copy** | Only an operator's restore or move looks like that. One copy beside two empty folders counts, so a new folder is recorded as new until it has been vouched for |
+
+The fields are ones that `07516e4a` ignores, and nothing goes into the log, so this needs no format. A manager of that release counts as one on its own files.

@@ -38,7 +38,7 @@ func (m *manager) vouchForFolder() origin.Stamp {
 
 func filesOf(last *origin.Stamp, now origin.Stamp) control.Files {
 	switch {
-	case last == nil || last.File == now.File:
+	case last == nil || now.SameFiles(*last):
 		return control.OwnFiles
 	case *last == origin.Stamp{}:
 		return control.NewFiles

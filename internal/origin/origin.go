@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/tallow-arcade/picket/internal/durable"
 )
@@ -26,6 +27,15 @@ type Stamp struct {
 	// Mount differs after a reboot, after the disk has been mounted again, and after a copy has been written over the folder.
 	Mount string `json:"mount"`
 }
+
+// SameFiles reports whether nothing shows that a copy has taken the folder's place since an earlier stamp.
+// One that was written over it shows only within one mount, since mounting a volume may change its files' owners or labels.
+func (s Stamp) SameFiles(earlier Stamp) bool {
+	return s == earlier || s.File == earlier.File && s.mountAlone() != earlier.mountAlone()
+}
+
+// mountAlone leaves out the last word, which is when the anchor changed.
+func (s Stamp) mountAlone() string { return s.Mount[:strings.LastIndex(s.Mount, " ")+1] }
 
 // Of returns the stamp of a folder, which the caller has locked.
 func Of(dir string) (Stamp, error) {

@@ -34,3 +34,18 @@ func TestAStampFollowsAFolderButNotItsCopy(t *testing.T) {
 		t.Errorf("the copy recalls %v, %v", got, err)
 	}
 }
+
+func TestOnlyANewMountExcusesAChangedAnchor(t *testing.T) {
+	earlier := Stamp{File: "7 1.0", Mount: "boot 3 1.0"}
+	for now, want := range map[Stamp]bool{
+		earlier:                              true,
+		{File: "7 1.0", Mount: "next 3 2.0"}: true,
+		{File: "7 1.0", Mount: "boot 4 2.0"}: true,
+		{File: "7 1.0", Mount: "boot 3 2.0"}: false,
+		{File: "8 2.0", Mount: "next 3 2.0"}: false,
+	} {
+		if now.SameFiles(earlier) != want {
+			t.Errorf("%v after %v: want %t", now, earlier, want)
+		}
+	}
+}

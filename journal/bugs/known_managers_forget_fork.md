@@ -8,11 +8,11 @@ Scripts: `known_managers_forget_fork`. **Partly fixed.** The rest is an assumpti
 - **Fix.** The alarm now stops reads too, so the wrong answers end when the cut heals. For the fork itself we tried holding back takeovers, after all managers have restarted, until most witnesses have been heard. The script then held, and the simulator failed at seed 0: four nodes die, the three managers restart on sound disks, and writes must resume within 10 s. The two cannot be told apart. In both, three managers start and agree with each other, and one member reports that it lost its four mates and the managers at the same moment. So the guard would trade promise 4 in a plain power cut for a fault that takes three rolled-back disks and a partition, and we took it out.
 - **Second fix.** The guard is back, as M11, and [asks the file system](../copied-folders.md) what the messages cannot tell. A manager whose folder has stayed in place goes on as before.
   One that has been rebooted, mounted anew or restored releases no bar until most managers are sure of theirs, or half of the witnesses have reported. The script, with one member cut off, then held.
-- **Left.** Most witnesses are cut off along with the member, which the script now stages. Three members that have lost two mates and the managers are just what the managers find after an ordinary outage amid a failover,
-  where writes must resume. If every manager's folder shows as a copy, they could wait for every node instead; that was not built. For snapshots of devices nothing can tell the two apart.
-  It needs no witnesses if [most of the chain's members are cut off](mirror_unsure_managers_fork_with_few_witnesses.md), in a cluster of any size, since their view needs no bar.
-  A log that is [written over in place](mirror_managers_put_back_in_place_fork.md), within one mount, also passes for current.
-- **Test.** `TestManagersOnRestoredFoldersLetNoLoneMemberTakeOver` in `test`, and `TestM11ALeaderVouchesOnceHalfOfTheWitnessesHaveReported` in `internal/plan`. The simulator has no folders, so M11 has no mutant there.
+- **Third fix.** With most witnesses cut off along with the member, the fork remained. Managers whose folders all show as copies now [wait for every member](mirror_unsure_managers_fork_with_few_witnesses.md), and the script then held.
+  A copy that is written over the folder counts too, unless there has been a reboot or a new mount since.
+- **Left.** Snapshots of devices, which the script now imitates, look like a reboot. Three members that have lost two mates and the managers are just what the managers find after a power cut amid a failover, where writes must resume.
+  A log that is [written over in place](mirror_managers_put_back_in_place_fork.md), with the anchor untouched, also passes for current. So do two copies beside a true disk that missed the change, if half of the witnesses are cut off with them.
+- **Test.** `TestManagersOnRestoredFoldersLetNoLoneMemberTakeOver` in `test`, and `TestM11ALeaderVouchesOnceHalfOfTheWitnessesHaveReported` in `internal/plan`.
   `test/known/known_managers_forget_fork.py` shows what is left. `TestNeitherOfTwoHistoriesTakesWrites` in `test`, for the reads after the alarm.
 - **Cost.** If most managers reboot while most witnesses are dead, a chain that is down to one or two members waits for a witness, or for `picket node lost`.
   A container or a sandboxed service is mounted anew at each start, which counts as a reboot. See also `known_halted_chain_reads`.

@@ -1,5 +1,5 @@
 """Three members, which are most of the witnesses, are cut off, and the other two take the chain over. All three managers then come back on
-older disks, on the side of the three. Those serve an overwritten value and take writes beside the true chain.
+what look like older snapshots of their devices, on the side of the three. Those serve an overwritten value and take writes beside the true chain.
 In the control the managers keep their disks."""
 from lib import *
 from known_common import *
@@ -18,7 +18,9 @@ def story():
         c.stop(*MANAGERS)
         time.sleep(15)  # As if their machines had gone down too: the kernel gives up what it still had to send to n1.
         if not CONTROL:
-            roll_back(c, *MANAGERS)
+            for name in MANAGERS:  # Every file keeps its number, and the anchor stays as it is.
+                os.remove(c.path(name + ".old") + "/anchor")
+                subprocess.run(["cp", "-aT", c.path(name + ".old"), c.path(name)], check=True)
         c.cut((a, b) for a in three + MANAGERS for b in others)
         c.start(*MANAGERS)
         stale = insist(c, "n1", "GET", "wallet", seconds=40)
