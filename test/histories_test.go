@@ -3,6 +3,8 @@ package test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -188,6 +190,9 @@ func TestNeitherOfTwoHistoriesTakesWrites(t *testing.T) {
 		p.Pause()
 	}
 	rollBack()
+	for _, m := range f.Managers() { // Like snapshots of devices, the folders then do not show as copies, and M11 lets the fork happen.
+		must(t, os.RemoveAll(filepath.Join(m.Dir, "origin.json")))
+	}
 	startEach(t, append(f.Managers(), f.first[0])...)
 	picket(t, f.Cluster, "node", "lost", f.first[1].Name, f.first[2].Name)
 	f.set("other")
