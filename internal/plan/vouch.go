@@ -83,6 +83,9 @@ func (o *Observations) holdingBack(s *State, c *Chain) []string {
 }
 
 func (c *draft) diagnoseDoubt() Diagnosis {
+	if !slices.ContainsFunc(c.heldBackBy, func(name string) bool { return c.byName[name].away }) { // They have had no time to find the leader.
+		return Diagnosis{Health: Changing, Problem: "waits for nodes to report to the new leader", WaitingFor: c.heldBackBy}
+	}
 	return Diagnosis{Health: Down, Problem: "the managers' folders are copies, so the rest cannot take over from nodes that may know a later view",
 		WaitingFor: c.heldBackBy, Remedy: startOrDeclareLost(c.heldBackBy)}
 }
