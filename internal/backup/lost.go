@@ -305,6 +305,9 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 		l.sales.noteVerdict(parcel, l.outcomes[number])
 		l.endIfErased(number)
 	}
+	if err := l.bindElsewhere(ctx); err != nil {
+		return err
+	}
 	slices.Sort(l.inner)
 	l.listUnpaid()
 	l.findNewerFunctions(ctx)
@@ -603,6 +606,7 @@ func (l *loss) noteDelivery(away view.ChainID, d command.Delivered, slot *view.S
 		return
 	} else if d.Origin == l.chain && command.IsUnsettled(l.excerpt.State(), d.Number) {
 		l.outcomes[d.Number] = d.Outcome()
+		l.noteHalfStands(d.Number)
 		return
 	} else if d.Origin == l.chain && d.Number <= l.lastKept() || slot != nil && l.undoes(away, *slot) { // Both halves stand, or none.
 		return

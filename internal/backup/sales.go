@@ -20,12 +20,18 @@ type sales struct {
 	rerun map[command.Serial]command.Parcel
 	// rehearsed are the deliveries of those and all settlements, in an order that the keys allow.
 	rehearsed []request
+	// elsewhere are the away halves that were done, and that other chains have lost.
+	elsewhere map[command.Serial]command.Parcel
+	// givenUp are those that cannot be done again, with their index in Crossings. relist says that one has turned up since it was listed.
+	givenUp map[command.Serial]int
+	relist  bool
 	// later are the listed parts of sales whose take is undone.
 	later []listedTransfer
 }
 
 func newSales() sales {
-	return sales{verdicts: map[string][]byte{}, rerun: map[command.Serial]command.Parcel{}}
+	return sales{verdicts: map[string][]byte{}, rerun: map[command.Serial]command.Parcel{},
+		elsewhere: map[command.Serial]command.Parcel{}, givenUp: map[command.Serial]int{}}
 }
 
 // payeesFirst orders parcels so that a verdict is found before the away half that it binds.
@@ -47,8 +53,7 @@ func (s *sales) noteVerdict(parcel command.Parcel, outcome []byte) {
 }
 
 // bindToVerdict is for a pending parcel that has had no effect in its away slot. If it is an away half whose verdict
-// a payee has followed, it did run once, and must not end otherwise now. But if another chain has lost
-// a half that was done, only a courier can bring it there again, so it stays pending.
+// a payee has followed, it did run once, and must not end otherwise now.
 func (l *loss) bindToVerdict(number command.Serial, parcel command.Parcel) {
 	verdict := l.sales.verdicts[parcel.Family()]
 	if verdict == nil || parcel.IsForPayee() {
@@ -62,8 +67,7 @@ func (l *loss) bindToVerdict(number command.Serial, parcel command.Parcel) {
 	case l.isErased(parcel): // Nothing of its home may stay pending.
 		l.listAwayHalf(number, parcel)
 	default:
-		delete(l.outcomes, number)
-		l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "verdict", Steps: parcel.Steps()})
+		l.sales.elsewhere[number] = parcel
 	}
 }
 

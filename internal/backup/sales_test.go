@@ -218,3 +218,41 @@ func TestAPendingSaleReachesASellerWhoseChainWasLostToo(t *testing.T) {
 	s.expectNumber(seller, 270)
 	s.expectNumber(smith, 10)
 }
+
+// B11
+//
+//ci:long
+func TestASaleStaysDoneThoughItsRestoredSellerLacksTheGoods(t *testing.T) {
+	const buyer, seller, smith = "{b}coins", "{c}coins", "{a}coins" // in chains 0, 1 and 2
+	for _, order := range [][]view.ChainID{{0, 1}, {1, 0}} {
+		dir, s := t.TempDir(), startInPairs(t, 3)
+		s.commit(client.NewTxn().Set(buyer, "1000"))
+		s.awaitOwnNodes()
+		a := s.startRounds(s.options(), dir)
+		status, err := s.Status(clustertest.Context(t))
+		must(t, err)
+		s.takeDown(1)
+		sale := gift("sale", buyer, seller, 270).Give("{c}gems", "{b}gems", 1).Give(buyer, smith, 10)
+		must(t, s.store.StartTransfer(clustertest.Context(t), sale))
+		s.awaitRound(dir, 0, buyer)
+		a.stop()
+		reviveBuyer := s.takeDown(0)
+		for _, name := range status.Chain(1).Members {
+			must(t, s.Process(name).Start())
+		}
+		s.commit(client.NewTxn().Set("{c}gems", "1"))
+		reviveBuyer()
+		isDone := func() bool { return s.store.Transfer(clustertest.Context(t), sale) == nil }
+		eventually(t, "the sale is done", isDone)
+		s.loseOnly(0, 1)
+		for _, id := range order {
+			mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, id, nil)
+			must(t, err)
+			s.expectUndone(mended, []map[string]string{{"sale": "away"}, nil}[id])
+		}
+		eventually(t, "the sale is still done", isDone)
+		s.expectNumber(buyer, 720)
+		s.expectNumber(smith, 10)
+		s.KillAll()
+	}
+}

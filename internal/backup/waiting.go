@@ -80,7 +80,7 @@ func (l *loss) finish(ctx context.Context, f *filler) error {
 			return err
 		}
 		l.listUnpaid()
-		if l.cluster.Listed != nil && (len(l.Crossings) > listed || l.Unlisted != unlisted) {
+		if l.cluster.Listed != nil && (len(l.Crossings) > listed || l.Unlisted != unlisted || l.sales.relist) {
 			l.cluster.Listed(&l.Mended)
 		}
 		if len(l.AlsoLost) == len(others) {

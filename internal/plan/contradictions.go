@@ -60,9 +60,15 @@ func (r *relayout) neverJoined(move view.Move) bool {
 // Clients have gone on from the source's rows, so the target's are the older ones, though their epoch is the later.
 func (r *relayout) undoOvertakenMerges(rebuilt view.Number, seen *Observations, holders [][]string) {
 	mapped := view.NewLayout(len(r.remembered), func(id view.ChainID) (view.Range, bool) { return r.remembered[id].Range(id, r.settings) })
+	ranSince := func(id view.ChainID, node string) bool {
+		// A chain that was split off since the rebuild counts its views from 1.
+		epoch := r.remembered[id].Epoch
+		asMapped := epoch > 0 && r.tenureOf(id).Epoch() == epoch && view.Number(seen.histories[node].Version) >= rebuilt
+		return seen.nodes[node].logEnd(id).View >= rebuilt || asMapped && int(id) >= r.settings.ChainsAtInit()
+	}
 	hasGoneOn := func(owner view.Share) bool {
 		return int(owner.Chain) < len(holders) && within(owner.Range, r.tenureOf(owner.Chain).Slots) &&
-			slices.ContainsFunc(holders[owner.Chain], func(name string) bool { return seen.nodes[name].logEnd(owner.Chain).View >= rebuilt })
+			slices.ContainsFunc(holders[owner.Chain], func(name string) bool { return ranSince(owner.Chain, name) })
 	}
 	for i, t := range r.tenures {
 		id, h := view.ChainID(i), &r.holdings[i]

@@ -67,6 +67,9 @@ func rebuildFromMap(last *view.MapSummary, acceptLoss view.Chains, replicas ...v
 		info := view.NodeInfo{Name: fmt.Sprint("n", i)}
 		s.Nodes[info.Name] = Node{NodeInfo: info}
 		seen.Hear(&view.NodeReport{Node: info, Replicas: replicas[i : i+1]}, now)
+		if replicas[i].Writable {
+			seen.HearHistory(info.Name, view.History{Version: last.Version})
+		}
 	}
 	changes, err := Rebuild(s, seen, []*view.MapSummary{last}, nil, acceptLoss, now)
 	if err != nil {
@@ -105,6 +108,30 @@ func TestM5ARestoredSourceOfAForgottenMergeKeepsItsSlots(t *testing.T) {
 	}
 	if s.Chains[0].Epoch <= merged.Tenure.Epoch() || s.Settings.FirstChains != 2 {
 		t.Errorf("the merged chain will not give the slots up: %+v, %+v", s.Chains[0].Holding, s.Settings)
+	}
+}
+
+func TestM5ARestoredSourceKeepsItsSlotsThoughItHasSplitSince(t *testing.T) {
+	forgotten, since := begunWith(2), begunWith(2)
+	forgotten.split(0, 4000, true) // The merge's epoch is then above the later split's.
+	forgotten.merge(2, 0, true)
+	forgotten.merge(1, 0, true)
+	since.split(1, 12000, true)
+	last := &view.MapSummary{Settings: since.now().settings, Version: 2*era + 9, Holdings: since.now().holdings}
+	replicas := []view.Report{
+		{Chain: 0, Opened: 2*era + 1, Writable: true, Tenure: &forgotten.now().tenures[0]},
+		{Chain: 1, Opened: 2*era + 2, Writable: true, Tenure: &since.now().tenures[1]},
+		{Chain: 2, Opened: 2, Writable: true, Tenure: &since.now().tenures[2]},
+	}
+	if _, err := rebuildFromMap(last, nil, replicas...); err == nil || !strings.HasSuffix(err.Error(), "--accept-loss=0") {
+		t.Errorf("without consent to drop the older rows: %v", err)
+	}
+	s, err := rebuildFromMap(last, view.Chains{0}, replicas...)
+	if err == nil {
+		err = checkLayout(s, since.now().tenures, nil)
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 

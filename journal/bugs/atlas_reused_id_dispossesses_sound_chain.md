@@ -10,4 +10,5 @@ Scripts: `atlas_reused_id_dispossesses_sound_chain`. **Fixed.**
   Keeping the copy with the best log was tried first, and picked the forgotten chain: the two chains' views cannot be compared.
 - **Test.** `TestM5ASplitAfterARebuildTakesNoIDThatAMissedChainMayHave`, `TestM5AReusedIDCostsNoOtherChainItsSlots` and `TestM5ConsentIsAskedIfTwoChainsShareAnID` in `internal/plan`.
 - **Cost.** 64 to 256 of a cluster's 32,768 IDs, for each rebuild that a split follows.
-- **What is left.** A rebuild that misses more than 64 of the newest chains can still give one of their IDs out again.
+- **What is left.** A rebuild that misses more than 64 of the newest chains can still give one of their IDs out again. If their disks then return, the next rebuild asks for consent as above, and drops nothing unasked.
+  No number to pass over is always right, since disks that are old enough hide any number of splits. Random IDs would do, but chains are kept in arrays by ID, and transfers and cursors store it in two bytes.

@@ -10,6 +10,6 @@ Scripts: `relic_pending_sale_ended_without_seller`. **Fixed.**
 - **Cause.** `e2283dfd`. `recall` gives an empty answer for a lost chain, which `findOutcome` takes for "never delivered". `bindToVerdict` then settles the home as done and lists the half, so it is never delivered.
 - **Runs.** Broken in 2 of 2 at `c2a84de0`, and in 2 of 2 with `--returns`. The control holds. `07516e4a` holds both ways, so the change caused it.
 - **Fix.** The half stays pending, and is delivered again once its chain serves. Its line says to do nothing if the sale then ends as `DONE`, which is true whether the disks return or not.
-  A waiting chain's run also says to discard its list if it is run again. A half that the restored keys refuse is [still open](relic_sale_refused_after_two_losses.md).
+  A waiting chain's run also says to discard its list if it is run again. A half that the restored keys refuse is [listed](relic_sale_refused_after_two_losses.md).
 - **Test.** `TestAPendingSaleReachesASellerWhoseChainWasLostToo` in `internal/backup`.
 - **Cost.** The operator has to look at the sale's outcome afterwards.
