@@ -89,9 +89,11 @@ func TestANodeThatMayHaveMissedTheEndOfAnUpgradeAsksForARetry(t *testing.T) {
 	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
 		root := as("root").send(orderBySource).want("*1 :1")
 		settings := &c.nodes["a"].Map().Settings
-		settings.Format, settings.RequiredFormat = 8, 9
-		root.send(orderBySource).want("-INDOUBT...")
-		as("t1").send("OUTCOME t1:{b} id").want("-UNAVAILABLE...")
+		settings.Format = 8
+		for settings.RequiredFormat = 9; settings.RequiredFormat <= 10; settings.RequiredFormat++ {
+			root.send(orderBySource).want("-INDOUBT...")
+			as("t1").send("OUTCOME t1:{b} id").want("-UNAVAILABLE...")
+		}
 	})
 }
 

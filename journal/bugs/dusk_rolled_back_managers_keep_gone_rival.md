@@ -1,6 +1,6 @@
 # Managers rolled back during a C9 halt lift it, and cannot forget the node
 
-Scripts: `dusk_rolled_back_managers_keep_gone_rival`. **Open.**
+Scripts: `dusk_rolled_back_managers_keep_gone_rival`. **Fixed,** from format 10.
 
 - **Found by** a new tester of the fixes to clocks and to a chain's end.
 - **How it showed.** A gone chain has a rival, and its heir is halted. The managers go back to 07516e4a. The alarm ends, and GET
@@ -8,8 +8,10 @@ Scripts: `dusk_rolled_back_managers_keep_gone_rival`. **Open.**
   The other history stays on disk.
 - **Cause.** By reading: 08ff573b stores `Rivals` on gone chains and on heirs, with no new format. The old planner clears the
   heirs', and never reviews a gone chain's.
-- **Fix.** None has been built. Three were weighed, by reading the old planner.
+- **Fix.** [Format 10](../format-ten.md) keeps those managers out. Three fixes without it were weighed, by reading the old planner.
   Nodes could halt the heirs of a halted gone chain by themselves, but old managers would never lift that. The gone chain's rivals could go in a field that
   old managers drop, which mends `node forget`, but loses the halt for good if the node is down at the next upgrade.
-  The node could list the heirs as stored, which old managers heed only if it runs no replica of them. A new format level, which keeps old managers out, would do.
-- **Test.** `test/known/dusk_rolled_back_managers_keep_gone_rival.py`, which is expected to fail.
+  The node could list the heirs as stored, which old managers heed only if it runs no replica of them.
+- **Test.** `TestRollFromFormat9` sees that release's manager refused after the upgrade.
+- **What is left.** Until `picket upgrade`, a roll-back must stay possible, and brings that release's planner back.
+  `test/known/dusk_rolled_back_managers_keep_gone_rival.py` now stays at format 9, and is expected to fail.

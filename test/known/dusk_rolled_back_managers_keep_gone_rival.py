@@ -1,6 +1,6 @@
 """Managers that are rolled back to 07516e4a while a gone chain has two histories lift the halt, and never clear that chain's record of the node.
 Promises: two histories halt until an operator chooses (docs/promises.md); a cluster rolls back; a lost node can be forgotten.
-Steps: those of handover_true_disk_after_move, then the roll-back, then status's remedy, `node lost` and `node forget`.
+Steps, before `picket upgrade`: those of handover_true_disk_after_move, then the roll-back, then status's remedy, `node lost` and `node forget`.
 The control restarts the managers with the new program."""
 import os, signal, time
 from lib import CONTROL, Cluster, MANAGERS, PICKET, run, until
@@ -11,7 +11,12 @@ RELEASED = released("07516e4a")
 
 
 def story():
-    with Cluster(nodes=6, chains=2, init=["--replicas=3"], flags=lambda name: ["--feed-retention=0"]) as c:
+    with Cluster(nodes=6, chains=2, init=["--replicas=3"], flags=lambda name: ["--feed-retention=0"], binary=RELEASED) as c:
+        everyone = MANAGERS + c.nodes()
+        c.stop(*everyone)
+        c.binary = PICKET
+        c.start(*everyone)
+        c.must("status", "--wait=30s")
         time.sleep(3)
         (true, *old), other, key, paid = c.members(1), c.members(0)[0], key_in(15000, 16383), os.urandom(16).hex()
         assert insist(c, other, "SET", key, "old") == "OK"
