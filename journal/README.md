@@ -155,6 +155,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [design-limits](design-limits.md): the limits that no fix removes, and why
 - [rare-limits](rare-limits.md): the exact conditions of the limits that take several faults at once
 - [independent-check](independent-check.md): a verdict on each promise, and on each test that was changed after it failed
+- [independent-record](independent-record.md): a record of clients' requests under faults, and the verdict on each run
 - [reading](reading.md): where a newcomer stopped in tracing a purchase and a dirty read, and the names that changed
 - [scaling](scaling.md): what 10 to 300 separate machines and all 40 million players showed, and what is still open
 - [forty-million](forty-million.md): all of the brief's players on 144 machines, through each kind of fault
