@@ -13,6 +13,8 @@ are all the runs of it in this form, against `7d0ed973`, on three cores that oth
 | 6 | 6, 6, 30 | An upgrade from `f1a3a4a`, then ordinary faults; no libraries | 325,488 | **Failed**, with two violations |
 | 7 | 7, 5, 70 | Power cuts, full and hanging disks | 199,585 | Held |
 | 8 | as run 4 | As run 4, with no drain | 298,833 | **Failed** in the last restore. The record passes |
+| 9 | 9, 7, 90 | The defaults: kills, stops, pauses, cuts, disks, no majority, a drain | 315,223 | Held |
+| 10 | 10, 6, 70 | A lost region, damaged files, no majority amid moves; users | 166,872 | Held |
 
 ## The failures
 
@@ -27,7 +29,8 @@ The check's own author made this change, and nobody else has reviewed it yet.
 
 **The last restore (runs 4 and 8).** Run 4 restored only the two chains that status first called lost, of five.
 The script now restores each that shows up. In run 8 it restored three, and status was still not clean 90 s later.
-That is not explained.
+The likely cause repeats in a separate script, also on `07516e4a`: a retired chain that is lost too keeps the restored
+ones sealed, and cannot itself be restored. Only `--partial` opens them. `RESTORE=1` does not excuse that.
 
 **Run 6.** A `SCAN` tour missed 128 of 1,000 keys while one node was paused and five of six still ran `f1a3a4a`, which
 does not promise otherwise. And an unanswered `EXEC` applied all but its `FCALL`, just after the upgrade and before any
@@ -46,4 +49,4 @@ caught in run 5's record.
 
 ## Not run in this form
 
-TLS, regions, `UPTIMES`, and the faults of `faults.py` that no run drew, such as `damage`.
+TLS, `UPTIMES`, and the faults of `faults.py` that no run drew, such as `lasting`.
