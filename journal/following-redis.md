@@ -152,6 +152,11 @@ nothing was seen: the same address meant the same data, a listed replica was loy
 **Wrong guesses.** I took a shared replication ID for proof, as the old code did; a Redis that was split off has one too, so the offset must be compared.
 I expected the check of the process on each page to guard deletions already, but a key that `TYPE` had called absent kept that answer when the check failed.
 
+**Absence is no evidence.** Three later deletions (`bugs/cargo_*`) each took a missing trace for a clean history: no parent stream, no count of evictions, no demoted master.
+Redis erases all three in ordinary use. So each now needs a fact: a count of the bytes taken as a replica, statistics that were never reset, or a look at the master before it had slots.
+A lineage that has failed once is marked so in `--dir`, even if the cause was a wrong address. One presumption remains, since Redis keeps nothing that could replace it:
+a process that had `noeviction` at the last look, and has since died or been reset with that policy, is taken to have had no other in between.
+
 **A reversal.** Doubting the copies from before the first run was rejected above, since it would stop most masters. It is now doubted until a key is seen to change,
 which a live shop shows at once. An idle master whose replica has left gives the same replies whether the clients stayed or went, so there the user is asked.
 That includes the first move of `movein_second_redis_deletes_the_first`.

@@ -35,7 +35,7 @@ func (src *source) ancestorKeptAll(ctx context.Context, options rueidis.ClientOp
 	return !then.Allowed
 }
 
-// noteLoss records that keys have been evicted since this look.
+// noteLoss records that keys may have been lost since this look.
 func (now lineage) noteLoss() {
 	for i := range now {
 		now[i].Lost = true

@@ -13,6 +13,8 @@ type holding struct {
 	IsEmpty    bool     `json:"empty"`
 	Slots      []string `json:"slots"`
 	startedBy  time.Time
+	// sendsLater says that it uses atomic migrations, which may end long after they are counted.
+	sendsLater bool
 }
 
 // startedBy returns a time, on this command's clock, by which the process was running. Its uptime counts its own clock's ticks.
@@ -22,8 +24,13 @@ func startedBy(info map[string]string) time.Time {
 }
 
 func migrationsIn(stats map[string]string) int64 {
-	atomic := parseFields(stats["cmdstat_cluster|migrateslots"]) // Valkey 9's way
-	return integer(parseFields(stats["cmdstat_migrate"])["calls"]) + integer(atomic["calls"]) - integer(atomic["failed_calls"])
+	return integer(parseFields(stats["cmdstat_migrate"])["calls"]) + atomicMigrationsIn(stats)
+}
+
+// atomicMigrationsIn counts those of Valkey 9.
+func atomicMigrationsIn(stats map[string]string) int64 {
+	atomic := parseFields(stats["cmdstat_cluster|migrateslots"])
+	return integer(atomic["calls"]) - integer(atomic["failed_calls"])
 }
 
 // wasDrained reports whether a cluster's master needs no heir, since it has handed its keys to the others. It must say so
@@ -34,7 +41,7 @@ func (o *origin) wasDrained(ctx context.Context, src *source, then history) bool
 		return false
 	}
 	for _, now := range src.lineage { // A replica that lacked writes may have taken its place.
-		if o.mayHaveTakenOver(src, now) && !slices.ContainsFunc(o.last.Lineage, now.continues) {
+		if !o.wasSpare(now) && !now.stayedMasterSince(history{}) && !slices.ContainsFunc(o.last.Lineage, now.continues) {
 			return false
 		}
 	}

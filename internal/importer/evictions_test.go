@@ -81,3 +81,17 @@ func TestAnHeirMayLackAnExpiry(t *testing.T) {
 	s.follow().reach(Safe)
 	s.expectInPicket(s.dump(heir))
 }
+
+func TestAnHeirsResetHidesNoEviction(t *testing.T) {
+	s := newSides(t, "--repl-diskless-sync-delay", "0", "--repl-ping-replica-period", "9000", "--repl-timeout", "9999")
+	s.run(s.redis, "SET wallet 1")
+	heir := s.startReplica("6381", "6380")
+	want, f := s.dump(s.redis), s.follow()
+	f.reach(Safe)
+	f.stop()
+	s.run(heir, "REPLICAOF NO ONE")
+	s.run(s.redis, fmt.Sprintln("REPLICAOF", s.host, 6381))
+	s.evictAll(heir)
+	s.run(heir, "CONFIG RESETSTAT")
+	s.follow().expectUnproved(want)
+}

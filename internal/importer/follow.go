@@ -97,8 +97,7 @@ func (f *follower) keepFollowing(ctx context.Context) error {
 			return nil
 		}
 		if errors.Is(err, errEvicted) {
-			f.origin.last.Lineage.noteLoss()
-			err = cmp.Or(f.origin.save(), err)
+			err = cmp.Or(f.origin.noteBreak(), err)
 		}
 		if ctx.Err() != nil { // Its last look has taken too long.
 			f.board.update(func(s *Status) { s.State = min(s.State, Following) })

@@ -26,6 +26,8 @@ type history struct {
 	// Stream is its replication ID, and Offset its place there.
 	Stream string `json:"stream"`
 	Offset int64  `json:"offset"`
+	// Followed changes whenever it is a replica, and is empty if it has not been one since its statistics began.
+	Followed string `json:"followed,omitempty"`
 	evictions
 	// parent is the stream that it followed before it was promoted, and partedAt the first offset that it lacks of that.
 	parent   string
@@ -34,10 +36,24 @@ type history struct {
 
 func historyOf(process, addr string, info map[string]string) history {
 	h := history{Process: process, Addr: addr, Stream: info["master_replid"], Offset: integer(info["master_repl_offset"]), evictions: evictionsIn(info)}
+	h.Followed = followedIn(info)
 	if strings.Trim(info["master_replid2"], "0") != "" {
 		h.parent, h.partedAt = info["master_replid2"], integer(info["second_repl_offset"])
 	}
 	return h
+}
+
+// untold is the Followed of a cluster's node before Redis 7, which becomes a replica without a trace.
+const untold = "untold"
+
+// followedIn needs INFO's commandstats too.
+func followedIn(info map[string]string) string {
+	if received, tells := info["total_net_repl_input_bytes"]; tells {
+		return strings.TrimLeft(received, "0")
+	} else if info["cluster_enabled"] == "1" {
+		return untold
+	}
+	return info["cmdstat_replicaof"] + info["cmdstat_slaveof"] + info["cmdstat_failover"]
 }
 
 // integer reads a number of INFO, which is 0 if the server gives none.
@@ -48,16 +64,17 @@ func integer(text string) int64 {
 
 // continues reports whether only clients' writes and deadlines lie between the two.
 func (now history) continues(then history) bool {
+	isHeir := now.parent != "" && now.parent == then.Stream && now.partedAt > then.Offset
 	if now.Process != then.Process {
-		then.evictions = evictions{Lost: then.Lost}
+		return isHeir && !then.Lost && now.noneEver()
 	}
-	if !now.noneSince(then.evictions) {
-		return false
-	} else if now.parent != "" && now.parent == then.Stream {
-		return now.partedAt > then.Offset
-	}
-	// A master takes a new stream, with no parent, when its first replica comes.
-	return now.Process == then.Process && (now.Stream == then.Stream || now.parent == "")
+	return now.noneSince(then.evictions) && (now.Stream == then.Stream || isHeir || now.stayedMasterSince(then))
+}
+
+// stayedMasterSince reports whether a process is known to have taken no other's data since a look. The zero look is its start.
+// Its stream cannot tell: a master takes a new one, and forgets its parent, whenever its backlog is made or freed.
+func (now history) stayedMasterSince(then history) bool {
+	return now.parent == "" && now.Followed == then.Followed && now.Followed != untold && !now.wasResetSince(then.evictions)
 }
 
 // frontier is the furthest that a server is known to have got. It is safe for concurrent use.
@@ -93,11 +110,11 @@ func (now lineage) continues(then lineage) bool {
 	return len(then) > 0
 }
 
-// id is how the user vouches for a source. It changes with each restart or eviction, so their word covers no later loss.
+// id is how the user vouches for a source. It changes with each restart, failover or eviction, so their word covers no later loss.
 func (now lineage) id() string {
 	sum := xxhash.New()
 	for _, h := range now {
-		fmt.Fprintln(sum, h.Process, h.parent, h.Evicted, h.Since, h.Seal)
+		fmt.Fprintln(sum, h.Process, h.Stream, h.Evicted, h.Since, h.Seal)
 	}
 	return fmt.Sprintf("%016x", sum.Sum64())
 }
@@ -108,24 +125,32 @@ func (o *Options) takesForSame(ctx context.Context, src *source, earlier lineage
 
 func (o *Options) unproved(src *source, difference string) error {
 	return refuse("the source may not be the one that %s is of: it is another Redis, or has restarted, evicted keys or reset its count of those, lost a master or lost writes in a failover, "+
-		"and %s. If its data is the right one, run this again with --same-source %s. For another Redis, use another --dir",
+		"or an earlier run has met such a source; and %s. If its data is the right one, run this again with --same-source %s. For another Redis, or to keep what only Picket has, use another --dir",
 		o.Dir, difference, src.lineage.id())
 }
 
 // prove fails unless a key that the source lacks has been deleted by a client, or has run out.
+// Redis forgets what speaks against it, so a lineage that has once failed proves nothing in a later run.
 func (f *follower) prove(ctx context.Context, src *source) error {
 	if f.SameSource == src.lineage.id() {
 		return nil
-	} else if err := f.origin.noteEvictions(src); err != nil {
-		return err
 	}
 	earlier := f.origin.owed(ctx, src)
 	if !f.takesForSame(ctx, src, earlier) {
+		if err := f.origin.noteBreak(); err != nil {
+			return err
+		}
 		return f.proveByKeys(ctx, src, func(string) bool { return false })
-	} else if doubted := f.origin.doubtedSlots(src, earlier); len(doubted) > 0 {
-		return f.proveByKeys(ctx, src, func(key string) bool { return !doubted[view.SlotOf([]byte(key))] })
 	}
-	return nil
+	doubted := f.origin.doubtedSlots(src, earlier)
+	if len(doubted) == 0 {
+		return nil
+	}
+	err := f.proveByKeys(ctx, src, func(key string) bool { return !doubted[view.SlotOf([]byte(key))] })
+	if errors.As(err, new(Refusal)) {
+		return errors.Join(err, f.origin.noteBreak())
+	}
+	return err
 }
 
 // proveByKeys fails unless the source has every key that was brought, as it was brought, but for what has run out or is proved already.

@@ -178,3 +178,35 @@ func TestAFolderWithNoLineageKnowsItsProcess(t *testing.T) {
 	s.restartRedis()
 	s.follow().expectUnproved(want)
 }
+
+func TestAMasterThatHasForgottenItsParentDeletesNothing(t *testing.T) {
+	s := newSides(t, "--repl-backlog-ttl", "1")
+	s.startRedis("6381", "--repl-diskless-sync-delay", "0")
+	s.run(s.redis, "SET wallet 1")
+	want, f := s.dump(s.redis), s.follow()
+	f.reach(Safe)
+	f.stop()
+	awaitInfo := func(name, value string) {
+		s.await(func() bool { return s.redis.InfoMap(t.Context()).Item("Replication", name) == value })
+	}
+	s.run(s.redis, fmt.Sprintln("REPLICAOF", s.host, 6381))
+	awaitInfo("master_link_status", "up")
+	s.run(s.redis, "REPLICAOF NO ONE")
+	awaitInfo("repl_backlog_active", "0")
+	s.follow().expectUnproved(want)
+}
+
+func TestARefusalLastsUntilTheUserVouches(t *testing.T) {
+	s := newSides(t)
+	s.run(s.redis, "MSET wallet 1 bag 1")
+	want, f := s.dump(s.redis), s.follow()
+	f.reach(Safe)
+	f.stop()
+	s.Source.InitAddress = []string{s.startRedis("6381").Options().Addr}
+	s.follow().expectUnproved(want)
+	s.run(s.redis, "DEL wallet")
+	s.Source.InitAddress = []string{s.redis.Options().Addr}
+	s.SameSource = s.follow().expectUnproved(want)
+	s.follow().reach(Safe)
+	s.expectInPicket(s.dump(s.redis))
+}

@@ -14,10 +14,11 @@ import (
 // doubtedSlots returns the slots that have moved since the last look, unless no master can have lost their keys.
 // earlier are the masters of that look.
 func (o *origin) doubtedSlots(src *source, earlier lineage) map[view.Slot]bool {
-	if src.nodes == nil || !slices.ContainsFunc(src.lineage, func(now history) bool { return !o.hasKeptAll(src, now, earlier) }) {
+	if src.nodes == nil {
 		return nil
 	}
-	moved := map[view.Slot]bool{}
+	allKept := !slices.ContainsFunc(src.lineage, func(now history) bool { return !o.hasKeptAll(src, now, earlier) })
+	unsent, moved := o.slotsOfIdleGivers(src), map[view.Slot]bool{}
 	for _, now := range src.lineage {
 		var had [view.SlotCount]bool
 		if i := slices.IndexFunc(earlier, now.continues); i >= 0 {
@@ -26,7 +27,7 @@ func (o *origin) doubtedSlots(src *source, earlier lineage) map[view.Slot]bool {
 			}
 		}
 		for slot := range slotsIn(src.holdings[now.Process].Slots) {
-			if !had[slot] {
+			if !had[slot] && (!allKept || unsent[slot]) {
 				moved[slot] = true
 			}
 		}
@@ -34,19 +35,24 @@ func (o *origin) doubtedSlots(src *source, earlier lineage) map[view.Slot]bool {
 	return moved
 }
 
+// slotsOfIdleGivers marks the earlier slots of each master that has sent no keys since. If it has lost such a slot, it has dropped the keys.
+func (o *origin) slotsOfIdleGivers(src *source) (unsent [view.SlotCount]bool) {
+	for process, then := range o.last.Holdings {
+		if now, isMaster := src.holdings[process]; isMaster && now.Migrations <= then.Migrations && !now.sendsLater {
+			for slot := range slotsIn(then.Slots) {
+				unsent[slot] = true
+			}
+		}
+	}
+	return unsent
+}
+
 // hasKeptAll reports whether a master has been one, in one process and with no eviction, ever since the last look.
 func (o *origin) hasKeptAll(src *source, now history, earlier lineage) bool {
 	if i := slices.IndexFunc(earlier, now.continues); i >= 0 {
 		return now.Process == earlier[i].Process
 	}
-	return !o.mayHaveTakenOver(src, now) && now.noneSince(evictions{}) && src.holdings[now.Process].startedBy.Before(o.last.At)
-}
-
-// mayHaveTakenOver reports whether a new master may have been promoted in another's place since the last look.
-// It has not if the one that it left is a master still, in the same process and stream.
-func (o *origin) mayHaveTakenOver(src *source, now history) bool {
-	isParent := func(h history) bool { return h.Stream == now.parent }
-	return now.parent != "" && (!slices.ContainsFunc(o.last.Lineage, isParent) || !slices.ContainsFunc(src.lineage, isParent))
+	return o.wasSpare(now) || now.stayedMasterSince(history{}) && now.noneEver() && src.holdings[now.Process].startedBy.Before(o.last.At)
 }
 
 // slotsIn takes ranges such as "0-8191".

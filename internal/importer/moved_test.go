@@ -50,7 +50,8 @@ func TestMovedSlotsAreDoubtedUnlessEveryMasterHasKeptAll(t *testing.T) {
 	look := time.Now()
 	giver, taker := history{Process: "giver", Stream: "g"}, history{Process: "taker", Stream: "t"}
 	heir := history{Process: "heir", Stream: "h", parent: "t", partedAt: 1}
-	o := origin{last: sighting{At: look, Lineage: lineage{giver, taker}, Holdings: map[string]holding{"giver": {Slots: []string{"0-9"}}, "taker": {Slots: []string{"10-19"}}}}}
+	spare := history{Process: "spare", Stream: "s", Followed: "9", parent: "g"}
+	o := origin{last: sighting{At: look, Spares: lineage{spare}, Lineage: lineage{giver, taker}, Holdings: map[string]holding{"giver": {Slots: []string{"0-9"}}, "taker": {Slots: []string{"10-19"}}}}}
 	for name, c := range map[string]struct {
 		master  history
 		slots   string
@@ -61,13 +62,15 @@ func TestMovedSlotsAreDoubtedUnlessEveryMasterHasKeptAll(t *testing.T) {
 		"an heir, with no move":     {heir, "10-19", -time.Hour, 0},
 		"the receiver's heir":       {heir, "7-19", -time.Hour, 3},
 		"a new master":              {history{Process: "new"}, "7-9", -time.Hour, 0},
-		"the giver's old replica":   {history{Process: "new", parent: "g"}, "7-9", -time.Hour, 0},
+		"the giver's old replica":   {history{Process: "new", parent: "g"}, "7-9", -time.Hour, 3},
+		"one with no backlog left":  {history{Process: "new", Followed: "9"}, "7-9", -time.Hour, 3},
+		"one seen with no slots":    {spare, "7-9", -time.Hour, 0},
 		"one that has restarted":    {history{Process: "new"}, "7-9", time.Hour, 3},
 		"one that has failed over":  {history{Process: "new", parent: "x"}, "7-9", -time.Hour, 3},
 		"one that may have evicted": {history{Process: "new", evictions: evictions{Since: "reset", Allowed: true}}, "7-9", -time.Hour, 3},
 	} {
 		src := &source{nodes: map[string]string{}, lineage: lineage{giver, c.master},
-			holdings: map[string]holding{"giver": {Slots: []string{"0-6"}}, c.master.Process: {Slots: []string{c.slots}, startedBy: look.Add(c.started)}}}
+			holdings: map[string]holding{"giver": {Slots: []string{"0-6"}, Migrations: 1}, c.master.Process: {Slots: []string{c.slots}, startedBy: look.Add(c.started)}}}
 		if got := o.doubtedSlots(src, lineage{giver, taker}); len(got) != c.doubted {
 			t.Errorf("%s: got %v", name, got)
 		}
@@ -78,5 +81,14 @@ func TestAnAtomicMigrationCountsUnlessItWasRefused(t *testing.T) {
 	stats := map[string]string{"cmdstat_cluster|migrateslots": "calls=3,usec=193,usec_per_call=64.33,rejected_calls=0,failed_calls=2"}
 	if got := migrationsIn(stats); got != 1 {
 		t.Errorf("got %d", got)
+	}
+}
+
+func TestSlotsThatMovedWithoutTheirKeysAreDoubted(t *testing.T) {
+	masters := lineage{{Process: "giver", Stream: "g"}, {Process: "taker", Stream: "t"}}
+	o := origin{last: sighting{Lineage: masters, Holdings: map[string]holding{"giver": {Slots: []string{"0-9"}}, "taker": {Slots: []string{"10-19"}}}}}
+	src := &source{nodes: map[string]string{}, lineage: masters, holdings: map[string]holding{"giver": {Slots: []string{"0-6"}}, "taker": {Slots: []string{"7-19"}}}}
+	if got := o.doubtedSlots(src, masters); len(got) != 3 {
+		t.Errorf("got %v", got)
 	}
 }

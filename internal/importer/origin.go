@@ -42,6 +42,8 @@ type sighting struct {
 	Marks []string `json:"marks,omitempty"`
 	// Holdings are as in source.
 	Holdings map[string]holding `json:"holdings,omitempty"`
+	// Spares are a cluster's masters that have no slots.
+	Spares lineage `json:"spares,omitempty"`
 	// At is just before the look, and zero outside a cluster.
 	At time.Time `json:"at,omitzero"`
 	// Replicas are all other servers that have had the data of a master outside a cluster, each with the replication ID that it had.
@@ -110,21 +112,17 @@ func (o *origin) accept(ctx context.Context, src *source) error {
 	} else if err := o.checkClusterReplicas(ctx, src); err != nil {
 		return err
 	} else {
-		now.At = src.at
+		now.At, now.Spares = src.at, o.askSpares(ctx, src)
 	}
 	o.last = now
 	return o.save()
 }
 
-// noteEvictions keeps a master that was seen to evict from passing later, after a reset or through an heir.
-func (o *origin) noteEvictions(src *source) error {
-	for i, then := range o.last.Lineage {
-		if slices.ContainsFunc(src.lineage, func(now history) bool { return now.Process == then.Process && !now.noneSince(then.evictions) }) {
-			o.last.Lineage[i].Lost = true
-			return o.save()
-		}
-	}
-	return nil
+// noteBreak records that no source continues the last look. Only its keys or the user's word can then prove one.
+func (o *origin) noteBreak() error {
+	o.last.Lineage.noteLoss()
+	o.last.Marks = nil
+	return o.save()
 }
 
 // saveReached comes between a read of the source and its use. An heir is measured against what is on disk, so that must
@@ -134,14 +132,15 @@ func (o *origin) saveReached(src *source, s *shard, bringsWrite bool) error {
 	o.advancing.Lock()
 	defer o.advancing.Unlock()
 	then := o.last.Lineage[i]
-	if now.evictions = then.evictions; now.Process == "" || now.Stream == then.Stream && now.Offset <= then.Offset {
+	switch {
+	case now.Process == "":
 		return nil
-	} else if !now.continues(then) {
+	case now.Stream != then.Stream: // Only a whole look can tell why.
 		return sourceError{errSourceChanged}
-	} else if !bringsWrite && now.Stream == then.Stream {
+	case !bringsWrite || now.Offset <= then.Offset:
 		return nil
 	}
-	o.last.Lineage[i] = now
+	o.last.Lineage[i].Offset = now.Offset
 	err := o.save()
 	if err != nil {
 		o.last.Lineage[i] = then
@@ -162,9 +161,9 @@ func (then sighting) marksFit(src *source) bool {
 	return then.Marks != nil && maps.Equal(then.Nodes, src.nodes) && !slices.ContainsFunc(src.lineage, func(now history) bool {
 		isSame := slices.Contains(then.Marks, now.Stream) // Each process that is a master has a stream of its own.
 		if src.nodes == nil {
-			isSame = now.Process == then.Attendance.RunID && (isSame || now.parent == "")
+			isSame = now.Process == then.Attendance.RunID && (isSame || now.stayedMasterSince(history{}))
 		}
-		return !isSame || now.Evicted > 0
+		return !isSame || !now.noneEver()
 	})
 }
 

@@ -185,6 +185,7 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		}
 		maps.Copy(info, stats)
 		epoch, held.Migrations = epoch+movesIn(stats, slots != nil), migrationsIn(stats)
+		held.sendsLater = atomicMigrationsIn(stats) > 0
 		totals, err := parseInfo(s.do(ctx, "INFO", "stats")) // These come second, so that they show any reset that has wiped those counts.
 		if err != nil {
 			return err
