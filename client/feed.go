@@ -232,6 +232,7 @@ type entryRef struct {
 type routedPage struct {
 	Page
 	key   string   // routes a request to the chain's members
+	slot  int64    // its first
 	after entryRef // must be handled before this page, since slots have come from that chain
 	early bool     // it must wait for changes in other chains
 	// oldest is the position that Oldest stood for, if the page was read from there.
@@ -274,6 +275,7 @@ func parsePage(chain int, reply rueidis.RedisMessage, err error) (routedPage, er
 	page := routedPage{Page: Page{Chain: chain, Cursor: Cursor(p.text(parts[0])), Behind: p.number(parts[2]), Chains: chain + 1}}
 	if len(parts) >= 6 {
 		page.Chains, page.key = int(min(p.number(parts[3]), view.MaxChainIDs)), slotKeys()[uint64(p.number(parts[5]))%view.SlotCount]
+		page.slot = p.number(parts[5])
 		if after := p.array(parts[4], 0); len(after) == 2 {
 			page.after = entryRef{int(p.number(after[0])), uint64(p.number(after[1]))}
 		}

@@ -28,6 +28,7 @@ type ahead struct {
 	asked time.Time
 
 	unrelated chainSet // no slot can have come from these
+	reach     int64    // no change ahead is of a higher slot
 }
 
 // chainSet has a bit for each chain, lowest first.
@@ -47,6 +48,7 @@ type hold struct {
 	epoch  view.Epoch // 0 if only after is known
 	chains int        // if not 0, it waits for all of so many, and not only for that of after
 	except chainSet
+	slot   int64 // chains whose changes are all below this one hold nothing up
 }
 
 func positionOf(cursor Cursor) (at view.Position) {
@@ -81,15 +83,15 @@ func (f *follower) holdOf(ctx context.Context, page *routedPage, cursor Cursor) 
 			return hold{after: h.after}, err
 		}
 		if cursor == Oldest {
-			page.oldest = start.at
+			page.oldest, h.slot = start.at, page.slot
 		}
 		cursor = start.at
 		if !start.whole {
 			h.chains, h.except = page.Chains, start.unrelated
 		}
 	}
-	if h == (hold{}) {
-		return h, nil
+	if h.chains == 0 && h.after == (entryRef{}) {
+		return hold{}, nil
 	}
 	next, err := f.nextMove(ctx, page.key, page.Chain, cursor, time.Now(), 0)
 	switch {
@@ -132,7 +134,7 @@ func (f *follower) isClear(ctx context.Context, chain int, h hold, since time.Ti
 	case next.what == "":
 		return chain != h.after.chain || f.hasPassed(h.after)
 	}
-	return next.what == "NONE" || next.epoch > h.epoch || next.epoch == h.epoch && next.what == "IN"
+	return next.what == "NONE" || next.reach < h.slot || next.epoch > h.epoch || next.epoch == h.epoch && next.what == "IN"
 }
 
 // nextMove finds the first hand-over after a cursor. An earlier NONE stands if it is from since or later,
@@ -176,8 +178,10 @@ func (f *follower) askAhead(ctx context.Context, key string, chain int, cursor C
 	if len(parts) != 4 && len(parts) != 5 {
 		return ahead{}, p.err
 	}
-	next := ahead{Cursor(p.text(parts[0])), p.text(parts[1]), view.Epoch(p.number(parts[2])), p.number(parts[3]) == 1, asked, ""}
-	if len(parts) > 4 {
+	next := ahead{Cursor(p.text(parts[0])), p.text(parts[1]), view.Epoch(p.number(parts[2])), p.number(parts[3]) == 1, asked, "", view.SlotCount}
+	if len(parts) > 4 && next.what == "OUT" {
+		next.reach = p.number(parts[4])
+	} else if len(parts) > 4 {
 		next.unrelated = chainSet(p.text(parts[4]))
 	}
 	if p.err != nil {

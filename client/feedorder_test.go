@@ -100,3 +100,18 @@ func TestAnUnrelatedChainThatIsDownHoldsNoPage(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestABacklogOfLowerSlotsHoldsNoPage(t *testing.T) {
+	c := (&scriptedNode{feed: func([]string) string { return "*5\r\n+1-9-0\r\n+OUT\r\n:3\r\n:0\r\n:8191" }}).dial(t)
+	for slot, want := range map[int64]bool{8191: false, 8192: true} {
+		f := &follower{Client: c}
+		for attempt := 1; pause(t.Context(), attempt); attempt++ {
+			if _, err := f.nextMove(t.Context(), "", 0, First, time.Now(), 0); !errors.Is(err, ErrUnavailable) {
+				break
+			}
+		}
+		if f.isClear(t.Context(), 0, hold{epoch: 4, slot: slot}, time.Now()) != want {
+			t.Errorf("for a chain that begins at slot %d, it is not %v", slot, want)
+		}
+	}
+}

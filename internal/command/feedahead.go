@@ -30,6 +30,8 @@ type pastMoves struct {
 	// freeze is that of its last move, if it was the source. gave is that move's epoch, once the slots have left.
 	freeze view.Position
 	gave   view.Epoch
+	// reach is the last slot of that move.
+	reach view.Slot
 	// unrelated is what view.Map.UnrelatedTo says, or nil if that is not known.
 	unrelated []byte
 }
@@ -48,7 +50,7 @@ func (f *Feed) NoteMoves(state kv.Reader) {
 	if t.Move.From == f.Chain {
 		m.lastFrom, m.freeze = t.Freeze.Seq, t.Freeze
 		if t.Slots.Intersect(t.Move.Slots) == view.NoSlots {
-			m.gave = t.Move.Epoch
+			m.gave, m.reach = t.Move.Epoch, t.Move.Slots.Last
 		}
 	} else if t.Freeze.Seq > 0 { // Otherwise Copy may be of an earlier move.
 		m.lastFrom = t.Copy.Seq
@@ -119,10 +121,13 @@ func (f Feed) nothingAhead(out []byte, cursor string) []byte {
 // appendAhead appends a reply to NEXTMOVE. whole says that the request's cursor is before every hand-over that the chain has had.
 func (f Feed) appendAhead(out []byte, cursor, what string, epoch view.Epoch, whole bool) []byte {
 	unrelated := f.Life.moves.unrelated
-	out = AppendArray(out, 4+int(boolean(unrelated != nil).number))
+	isLast := what == aheadOut && epoch == f.Life.moves.gave // No change from the cursor on is then of a slot above its reach.
+	out = AppendArray(out, 4+int(boolean(unrelated != nil || isLast).number))
 	out = AppendInt(AppendInt(AppendBulk(AppendBulk(out, cursor), what), int64(epoch)), boolean(whole).number)
 	if unrelated != nil {
 		out = AppendBulk(out, unrelated)
+	} else if isLast {
+		out = AppendInt(out, int64(f.Life.moves.reach))
 	}
 	return out
 }

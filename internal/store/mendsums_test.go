@@ -73,7 +73,9 @@ func TestASumLetsAPeerThatIsFarBehindSupplyOnlyTheRightVersion(t *testing.T) {
 			log = append(log, entry(view.Seq(len(log)+1), c.afterCut...))
 			s.commit(1, log[len(log)-1])
 			s.tryMend(group{storeWith(t, log[:2])})
-			if s.expectTruth(1, log); c.mended {
+			if s.expectTruth(1, log) > 0 && c.mended {
+				t.Fatal("the good copy was not used")
+			} else if c.mended {
 				s.expectWhole(1, log)
 				if _, err := files.Stat("node/data/state.sums"); err == nil {
 					t.Error("the key's name is still on file")
