@@ -7,8 +7,9 @@ import (
 )
 
 // bind gives each FCALL of a request its library. A request that it cannot bind is returned as it was, and is refused further on.
-// It may wait, so the pipeline must have no gathered reads.
-func (c *conn) bind(words [][]byte, request pipeline.Request) (pipeline.Request, error) {
+// It may wait, so the pipeline must have no gathered reads. The connection is not read meanwhile, so a call that
+// closely follows a refused one has had its wait in the socket, and gets no second.
+func (c *conn) bind(words [][]byte, request pipeline.Request, noWait bool) (pipeline.Request, error) {
 	node, functions := c.server.node, c.server.commands.Functions
 	if c.fromNode || !c.session.LoggedIn() {
 		return request, nil
@@ -20,12 +21,16 @@ func (c *conn) bind(words [][]byte, request pipeline.Request) (pipeline.Request,
 		return request, nil
 	}
 	catalog := functions.Leased()
-	if catalog == nil {
+	if catalog == nil && noWait {
+		return request, pipeline.ErrWouldWait
+	}
+	if catalog == nil && c.pipeline.Arrived() >= c.unboundUntil {
 		c.task.Detach()
 		catalog = functions.Await(c.pipeline.Arrived() + node.Timing().Patience() - node.Uptime())
 		c.pipeline.Advance() // It has to know the time.
 	}
 	if catalog == nil {
+		c.unboundUntil = node.Uptime() + node.Timing().Preliminary()
 		return c.pipeline.Parse(words)
 	}
 	bound, err := command.Bind(words, catalog)

@@ -88,3 +88,35 @@ func TestALoadWithATicketUndoesNoLaterEdit(t *testing.T) {
 		root.send("FUNCTION LOAD TICKET x y", "FUNCTION LOAD TICKET y").want("-ERR value is not an integer...", "-ERR Unknown option...")
 	})
 }
+
+func TestACallWaitsForTheLibrariesAtMostOnce(t *testing.T) {
+	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
+		const refusal = "-UNAVAILABLE the functions cannot be read..."
+		root := loadCounters(as("root"))
+		c.chains[0].damaged.Store(true)
+		clock.Add(int64(2 * time.Second)) // The lease ends.
+		as("root").send("PICKET NOWAIT", "FCALL_RO calls 1 {a}").want("+OK", "-WOULDWAIT...")
+
+		began := time.Now()
+		for range 5 {
+			root.send("FCALL add 1 {a} 5").want(refusal)
+		}
+		if took := time.Since(began); took > 1500*time.Millisecond {
+			t.Errorf("five batches took %v", took)
+		}
+	})
+}
+
+func TestACallWithNoLibraryIsNotForwarded(t *testing.T) {
+	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
+		root := loadCounters(as("root"))
+		c.chains[0].damaged.Store(true)
+		clock.Add(int64(2 * time.Second)) // The lease ends.
+		c.chains[1].hold()
+		began := time.Now()
+		root.send("FCALL add 1 {a} 5").want("-UNAVAILABLE the functions cannot be read...")
+		if took := time.Since(began); took > 1500*time.Millisecond {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

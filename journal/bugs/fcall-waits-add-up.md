@@ -1,6 +1,6 @@
 # A long pipeline of FCALLs is refused slowly while slot 0's chain is down
 
-**Open.**
+**Fixed:** see [the second account](callers_k34_fcalls_stall_connection.md).
 
 **Who can meet it.** A client that has many `FCALL`s under way on one connection, while its node cannot read the chain of
 slot 0. 600 calls of 500 bytes took 14.3 s to get their `UNAVAILABLE`, where as many `SET`s to that chain took 1.3 s.

@@ -1,6 +1,6 @@
 # One FCALL, alone on its connection, is held for 2.8 s at a node that is cut off
 
-Scripts: `history_one_fcall_waits_twice`. **Open.**
+Scripts: `history_one_fcall_waits_twice`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `history`.
 - **How it showed.** Promise (C8; docs/commands.md, "Timeouts"): a node "waits at most 1.5 s for a chain that is in trouble".
@@ -10,5 +10,7 @@ Scripts: `history_one_fcall_waits_twice`. **Open.**
   same code by EVAL_RO.
 - **Cause.** By reading: internal/server/bind.go, `conn.bind`. It waits 1.3 s for the libraries. Without them it still passes the
   call on, and that is forwarded with a whole new wait of 1.45 s.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/history_one_fcall_waits_twice.py`, which is expected to fail.
+- **Fix.** `route` refuses a call that has no library, in its lane, and forwards it nowhere. It holds the call for 10 ms first, so that the writes
+  behind it are queued, and refused with it. A call that gets its library late, and then finds its own chain in trouble, can still wait for both.
+- **Test.** `TestACallWithNoLibraryIsNotForwarded`, in internal/server.
+- **Cost.** One more comparison for each queued request.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/server/lane"
@@ -26,6 +27,13 @@ func (p *Pipeline) route(c *call) (*forward.Link, error) {
 	if c == l.First() && p.changedChain(l) { // No call is under way, so the lane may follow its slot (P1).
 		l.chain, _ = p.node.ChainOf(l.slot)
 		l.detour, l.retries, l.pauseUntil = forward.Detour{}, 0, 0
+	}
+	if c.request.Unbound() { // No other node could run it. It is held for a moment, so that the writes behind it are refused with it (P3).
+		if until := c.started + retryPause; p.now < until {
+			p.wakeBy(until)
+			return nil, errNotYet
+		}
+		return nil, command.ErrUnbound
 	}
 	if p.pausing(l) {
 		return nil, errNotYet
