@@ -62,6 +62,27 @@ func (r *Replica) doDuties() {
 	}
 }
 
+// arrears is the time that a long write has taken from the duties, which log nothing until its entry is applied.
+type arrears struct {
+	owed  bool
+	since Time // when the write began
+	until Time // when the duties have had their time back; 0 until they can work again
+}
+
+// dutiesCatchUp reports whether writes must wait for the duties, after a long write. With one entry between any two
+// of those, expiry would fall ever further behind. The wait is no longer than the write was, and too short to fail a request.
+func (r *Replica) dutiesCatchUp() bool {
+	a := &r.arrears
+	if !a.owed || r.awaitsHuge() {
+		return false
+	}
+	if took := r.now - a.since; a.until == 0 && took > TickEvery { // Only a tick may end the wait.
+		a.until = r.now + min(took, r.patience/4)
+	}
+	a.owed = r.now < a.until && r.isBehind(r.turn())
+	return a.owed
+}
+
 // turn describes the entry that the head would make now.
 func (r *Replica) turn() kv.Turn {
 	next := view.Position{View: r.view.Number, Seq: r.log.last().Seq + 1}

@@ -58,6 +58,7 @@ func (r *Replica) finishLong() bool {
 	if w := r.long; w != nil && w.ran && !r.awaitsMajority(w.heldWrite) {
 		r.long = nil
 		r.logEffects(w.heldWrite, w.effects, w.turn.Time)
+		r.arrears = arrears{owed: true, since: w.turn.Steady}
 	}
 	return r.long == nil
 }

@@ -30,7 +30,8 @@ type writes struct {
 	// logHeld is set while a backup takes its cut (B1).
 	logHeld bool
 	// budget is what is left of EventBudget.
-	budget kv.Budget
+	budget  kv.Budget
+	arrears arrears
 }
 
 type heldWrite struct {
@@ -74,6 +75,9 @@ func (r *Replica) runWrites() {
 		return
 	}
 	r.doDuties()
+	if r.dutiesCatchUp() {
+		return
+	}
 	r.budget = EventBudget
 	ran := 0
 	for _, w := range r.held {

@@ -1,8 +1,10 @@
 package chain_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/kv"
@@ -34,6 +36,33 @@ func TestTheHeadLogsNoEntryThatAPeerCannotTake(t *testing.T) {
 		if _, logged := head.state.Get([]byte("cx"), nil); logged || write.err != chain.ErrTooLarge || !strings.HasSuffix(w.out.String(), "=> :1\n") {
 			t.Errorf("logged: %t; it ends with %v; and then %s", logged, write.err, w.out.String())
 		}
+	}
+}
+
+// lengthy is a long write that notes whether the head was behind with its duties when it began.
+type lengthy struct{ ran, overdue bool }
+
+func (*lengthy) Done(error) {}
+
+func (l *lengthy) Execute(_ kv.Reader, turn kv.Turn) kv.Batch {
+	l.ran, l.overdue = turn.Budget.Take(int(chain.EventBudget)+1), turn.Overdue
+	return nil
+}
+
+func TestExpiryCatchesUpBetweenTwoLongWrites(t *testing.T) { // E2
+	w := startABC(t)
+	for i := range 100 {
+		w.play(t, fmt.Sprintf("a: SET rental%d 1 PX 50", i))
+	}
+	head, second := w.node("a"), new(lengthy)
+	head.Write(head.now, new(lengthy))
+	head.Write(head.now, second)
+	w.now += 200 * time.Millisecond // The first takes so long.
+	head.tickClock()
+	w.settle()
+	w.wait(time.Second)
+	if !second.ran || second.overdue {
+		t.Errorf("the second write: %+v", *second)
 	}
 }
 

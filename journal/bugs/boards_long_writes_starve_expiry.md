@@ -1,6 +1,6 @@
 # While two clients rebuild a leaderboard, the chain all but stops expiring keys, and reads show them long after their deadlines
 
-Scripts: `boards_long_writes_starve_expiry`. **Open.**
+Scripts: `boards_long_writes_starve_expiry`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `boards`.
 - **How it showed.** Promise (docs/expiry.md): on a healthy chain a read shows an expired key "for at most 125 ms and one commit".
@@ -11,5 +11,8 @@ Scripts: `boards_long_writes_starve_expiry`. **Open.**
   go on. --control rebuilds no board.
 - **Cause.** By reading: `doDuties` (internal/chain/duty.go) runs only between two long writes, and `expiry.Execute`
   (internal/duty/expiry.go) needs two calls for a batch: one starts the fetch, and the next deletes at most 128 keys.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/boards_long_writes_starve_expiry.py`, which is expected to fail.
+- **Fix.** After a long write of over 25 ms, the head holds further writes while a duty is behind (`dutiesCatchUp`). It holds them no longer than
+  that write took, and at most a quarter of a request's patience. That is time for some thousands of keys, so a chain on which more than
+  that run out during each long write still falls behind.
+- **Test.** `TestExpiryCatchesUpBetweenTwoLongWrites`, in internal/chain.
+- **Cost.** While keys are due, the writes behind a long one wait up to 325 ms more in one region.
