@@ -225,6 +225,8 @@ func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte)
 		r.putOff = ErrUnbound
 		return nil, AppendError(out, ErrUnbound.Error())
 	}
+	kv.ChargeTo(state, turn.Budget)
+	defer kv.ChargeTo(state, nil)
 	if turn.Restoring && !r.isSettlement() { // No transfer from a sealed tag is pending.
 		if tag, sealed := sealedTag(state); sealed {
 			return r.executeBeside(tag, state, turn, p, out)

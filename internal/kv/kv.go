@@ -64,6 +64,14 @@ func IsLost(state Reader, key []byte) bool {
 	return ok && knows.Lost(key)
 }
 
+// ChargeTo has the state charge a budget for the deleted fields that its listings pass over. Their number differs
+// from node to node, so it may decide where a request runs, but must count toward none of its limits.
+func ChargeTo(state Reader, budget *Budget) {
+	if charges, ok := state.(interface{ ChargeTo(*Budget) }); ok {
+		charges.ChargeTo(budget)
+	}
+}
+
 // IsDamaged reports whether the state is a Reading that has met damage.
 func IsDamaged(state Reader) bool {
 	reading, ok := state.(Reading)

@@ -31,6 +31,9 @@ func (v *overlaid) pending(key, field []byte) (value []byte, ok, hides bool) {
 // Lost is for IsLost.
 func (v *overlaid) Lost(key []byte) bool { return IsLost(v.base, key) }
 
+// ChargeTo is for the function of that name.
+func (v *overlaid) ChargeTo(budget *Budget) { ChargeTo(v.base, budget) }
+
 func (v *overlaid) Get(key, field []byte) ([]byte, bool) {
 	if value, ok, hides := v.pending(key, field); hides {
 		return value, ok

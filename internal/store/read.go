@@ -23,6 +23,8 @@ const (
 	fewLookups = 8
 	// maxKeysUnderLock take about a millisecond to look up. More are read together from the tables, after a write-back.
 	maxKeysUnderLock = 1024
+	// To pass over deletedPerUnit deleted fields takes about as long as a unit of kv.Budget.
+	deletedPerUnit = 16
 )
 
 // Reading is a kv.Reading. It fixes a source for each key when it first meets it, and so shows it as of one instant.
@@ -37,6 +39,8 @@ type Reading struct {
 
 	tables []*engine.Reader // the last was opened in epoch
 	epoch  uint64
+
+	budget *kv.Budget // see kv.ChargeTo
 
 	fetched     fetched // by its last miss
 	fetchedFrom *engine.Reader
@@ -125,6 +129,9 @@ func (r *Reading) Err() error {
 
 // Lost is for kv.IsLost. It does no I/O.
 func (r *Reading) Lost(key []byte) bool { return r.chain.store.engine.Holes(r.chain.id).Has(key) }
+
+// ChargeTo is for kv.ChargeTo.
+func (r *Reading) ChargeTo(budget *kv.Budget) { r.budget = budget }
 
 // Missed reports whether a Peek would have had to wait.
 func (r *Reading) Missed() bool { return r.missed }
@@ -387,7 +394,11 @@ func (r *Reading) Fields(key, from []byte, yield func(field, value []byte) bool)
 		}
 		return
 	}
+	deleted := 0
 	yieldChange := func() {
+		if changes.Deleted {
+			deleted++
+		}
 		more = changes.Deleted || yieldValue(changes.Name, changes.Value)
 		changed = changes.Next()
 	}
@@ -405,12 +416,16 @@ func (r *Reading) Fields(key, from []byte, yield func(field, value []byte) bool)
 
 	if base.IsStub() {
 		r.rows(s, from, yieldStored)
+		if r.budget != nil && s.tables != nil {
+			deleted += s.tables.PassedOver()
+		}
 	}
 	for c := base.From(from); c.Next() && yieldStored(c.Name, c.Value); {
 	}
 	for more && changed {
 		yieldChange()
 	}
+	r.budget.Take(deleted / deletedPerUnit)
 }
 
 // Keys implements kv.Reader. It reads the tables, after a write-back. The keys that the reading

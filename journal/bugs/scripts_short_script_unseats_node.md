@@ -1,6 +1,6 @@
 # A script far within its limits freezes its head for seconds, so that node is thrown out of every chain that it is in
 
-Scripts: `scripts_short_script_unseats_node`. **Open.**
+Scripts: `scripts_short_script_unseats_node`. **Fixed, but the script is still slow.**
 
 - **Found by** independent testing of `07516e4a`, in its part `scripts`.
 - **How it showed.** Promise (docs/architecture.md, Threads; docs/commands.md, Limits): no request delays another chain's leases,
@@ -13,5 +13,8 @@ Scripts: `scripts_short_script_unseats_node`. **Open.**
   (command/gather.go) charges only for the live ones that it is given. So the run stays within `chain.EventBudget`, and never
   leaves the replica's lock. This was read in the code, not profiled. A TXN or an EXEC of as many reads should do the same; that
   was not tried.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/scripts_short_script_unseats_node.py`, which is expected to fail.
+- **Fix.** A listing charges the event's budget for the deleted changes and Pebble's tombstones that it passes over (`kv.ChargeTo`), so any such
+  request leaves the replica's lock after its first listing. They count toward no limit: their number differs from node to node, and a verdict must not.
+- **Test.** `TestAListingIsChargedForTheDeletedFieldsThatItPassesOver`, in internal/store.
+- **Cost.** A few interface checks for each write, and a copy of the iterator's counters for each listing of a large key at the head.
+- **Still open.** The script is no quicker, so it holds its own chain's writes for seconds, until a compaction has dropped the tombstones.

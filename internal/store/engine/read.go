@@ -172,6 +172,13 @@ func (r *Reader) Rows(key, from []byte, yield func(field, value []byte) bool) {
 	}
 }
 
+// PassedOver returns how many deleted or replaced rows the Reader has stepped over since the last call.
+func (r *Reader) PassedOver() int {
+	steps := r.it.Stats().ForwardStepCount
+	r.it.ResetStats()
+	return max(steps[pebble.InternalIterCall]-steps[pebble.InterfaceCall], 0)
+}
+
 func (r *Reader) hasRows(key []byte) (has bool) {
 	r.Rows(key, nil, func(_, _ []byte) bool {
 		has = true
