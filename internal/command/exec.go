@@ -220,7 +220,8 @@ func (x *execution) readAmongWrites(c call, p Protocol, out []byte) []byte {
 
 func isLimit(err error) bool {
 	switch err {
-	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed, errNeedsNine, errTooManySources:
+	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed, errNeedsNine, errTooManySources,
+		errKeyTooLong, errFieldTooLong, errValueTooLong, errEntryTooLong, errGathersTooMuch, errLCSTooLarge:
 		return true
 	}
 	_, ofScript := err.(script.Limit)

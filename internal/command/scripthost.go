@@ -60,7 +60,10 @@ func (h *scriptHost) Call(words [][]byte, resp3 bool) (reply []byte, steps int, 
 		p = RESP3
 	}
 	c, err := h.parse(words)
-	if err != nil {
+	if isLimit(err) {
+		h.stopped = err
+		return nil, 0, err
+	} else if err != nil {
 		h.reply = AppendError(h.reply[:0], err.Error())
 		return h.reply, 0, nil
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"sync"
 
 	lua "github.com/yuin/gopher-lua"
@@ -53,7 +54,11 @@ func (c *programCache) compile(source []byte) (*program, error) {
 	}
 	p, err := compile(source)
 	if err != nil {
-		return nil, fmt.Errorf("ERR Error compiling script (new function): %w", err)
+		err = fmt.Errorf("ERR Error compiling script (new function): %w", err)
+		if fault, is := errors.AsType[sourceError](err); is && overLimit.MatchString(fault.text) {
+			err = Limit(err.Error())
+		}
+		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -76,6 +81,9 @@ type sourceError struct {
 	line int
 	text string
 }
+
+// overLimit matches the faults that are limits. gopher-lua's differ from its others only in their words. A quote begins the script's own text.
+var overLimit = regexp.MustCompile(`^[^']*(too many|more than|too long|overflow)`)
 
 func (e sourceError) Error() string { return fmt.Sprintf("%s:%d: %s", chunkName, e.line, e.text) }
 

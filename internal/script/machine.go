@@ -228,7 +228,12 @@ func (m *machine) describe(thrown value) error {
 			text = string(err)
 		}
 	}
-	return errors.New(text[:min(len(text), maxErrorText)] + " script: " + SHA(m.in.Source) + ", on @" + strings.TrimSuffix(m.where, ":") + ".")
+	described := text[:min(len(text), maxErrorText)] + " script: " + SHA(m.in.Source) + ", on @" + strings.TrimSuffix(m.where, ":") + "."
+	// As in Lua, a script may catch these and raise them again, so only their words are left.
+	if strings.HasSuffix(text, "stack overflow") || strings.HasSuffix(text, "registry overflow") {
+		return Limit(described)
+	}
+	return errors.New(described)
 }
 
 func (m *machine) plainText(v value) string {
