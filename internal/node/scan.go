@@ -25,3 +25,6 @@ func (n *node) AwaitNewestMap(ctx context.Context) bool {
 	}
 	return err == nil
 }
+
+// Folder is where the server notes the chains that its scans must go on covering.
+func (n *node) Folder() string { return n.Dir }

@@ -15,7 +15,9 @@ func (c *draft) rememberHeads(stored *Chain, seen *Observations) {
 		heads = append(heads, without(fronts, func(node string) bool {
 			return slices.Contains(heads, node) || slices.Contains(c.frontsOf(c.View), node)
 		})...)
-		c.FormerHeads = without(heads, func(node string) bool { return node == c.View.Members[0].Node || c.byName[node] == nil })
+		c.FormerHeads = without(heads, func(node string) bool {
+			return node == c.View.Members[0].Node || c.byName[node] == nil && node != view.AnyNode
+		})
 	case len(c.FormerHeads) == 0:
 	// A new leader knows nothing of earlier scans, and its clock may differ from the one that dated the view.
 	case c.now.Sub(seen.began) > view.HeadsKept && c.now.Sub(later(c.changedAt, c.Grown)) > view.HeadsKept && c.now.Sub(seen.scannedAt) > view.ScanPause:

@@ -36,3 +36,18 @@ func TestFormerHeadsOutlastEveryTour(t *testing.T) {
 	c.run(2 * time.Minute)
 	expect("once all is quiet")
 }
+
+func TestAfterARebuildAnyNodeMayHaveBeenAHead(t *testing.T) {
+	s, err := rebuildFromReplicas((*begunWith(1))[0].settings, nil, view.Report{Opened: 2*era + 1, Writable: true})
+	if err != nil || !slices.Contains(s.Chains[0].FormerHeads, view.AnyNode) {
+		t.Fatalf("got %+v, %v", s, err)
+	}
+	c := settled(t, 1, 5, 5)
+	c.state.Chains[0].FormerHeads = s.Chains[0].FormerHeads
+	head := c.byName[c.state.Chains[0].View.Members[0].Node]
+	head.dead, head.diedAt = true, c.now
+	c.run(5 * time.Second)
+	if got := c.state.Map().Chain(0).FormerHeads; !slices.Equal(got, []string{view.AnyNode, head.info.Name}) {
+		t.Errorf("after the next view the former heads are %v", got)
+	}
+}

@@ -228,7 +228,7 @@ func (h *heard) chains() []view.ChainID {
 // fenced returns a chain in recovery. Its members have incarnation 0, which no replica has.
 func fenced(s *State, id view.ChainID, holders, absent []string, now time.Time) *Chain {
 	number := view.Number(s.Version)
-	c := &Chain{View: view.View{Chain: id, Number: number}, Recovering: true}
+	c := &Chain{View: view.View{Chain: id, Number: number}, Recovering: true, FormerHeads: []string{view.AnyNode}}
 	if s.Settings.FirstSizes != (view.Sizes{}) {
 		c.View.Sizes = s.Settings.Sizes()
 	}

@@ -132,6 +132,9 @@ func (p Port) At(addr string) string {
 	return net.JoinHostPort(host, strconv.Itoa(first+int(p)))
 }
 
+// AnyNode, among a chain's former heads, says that a rebuild has lost their names.
+const AnyNode = "*"
+
 // A chain's former heads are forgotten once its view has stood for HeadsKept, and no node has served a scan for ScanPause.
 // A tour of the masters that is still under way thus keeps them, however long it takes (journal/scan.md).
 const (

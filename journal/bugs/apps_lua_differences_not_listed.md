@@ -7,5 +7,5 @@ Scripts: `apps_lua_differences_not_listed`. **Open.**
   smaller forms of them.
 - **Cause.** By reading: There is no `redis.acl_check_cmd`. gopher-lua has 200 registers where Lua has 250, and `maxNesting`
   counts each `elseif`. The logarithm is [fixed](scripts_powers_differ.md).
-- **Fix.** None has been tried yet.
+- **Fix.** None has been tried yet. The manual now lists the three.
 - **Test.** `test/known/apps_lua_differences_not_listed.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # node-redis's cluster-wide scan() silently misses a whole chain when a node stops
 
-Scripts: `apps_node_redis_scan_misses_keys`. **Open.**
+Scripts: `apps_node_redis_scan_misses_keys`. **Fixed.**
 
 - **Found by** a new tester of `07516e4a`, in the part on clients and connectors.
 - **How it showed.** Node-redis 6.4's `cluster.scan(cursor)`, followed to 0 on 5 nodes and 10 chains. Halfway, a master that it
@@ -10,5 +10,12 @@ Scripts: `apps_node_redis_scan_misses_keys`. **Open.**
   *current* map, less the addresses it has visited (cluster/request-response-policies/scan-cursor.js). In Redis a failover brings
   a new address, so that is sound. In Picket the chain passes to a node that is a master already, and has been visited; the old
   head leaves the map, so there is no error.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/apps_node_redis_scan_misses_keys.py`, which is expected to fail.
+- **Fix.** The tour's last master must make up for it, and no master knows that it is the last. So for a client that names itself
+  node-redis 5 or later, every master also covers each chain that has former heads. A chain may change heads behind the cursor. So
+  the cursor's high bits count such slots, and a scan that finds more at its end starts again.
+- **Not chosen.** An error needs the time at which the tour began, which no node knows. State on the connection is lost by a
+  reconnect, and is shared by scans that run side by side.
+- **Cost.** For an hour or more after a chain has changed heads, node-redis gets its keys from every master. Its cursors may pass 2^46.
+- **What is left** (by reading). A client that hides its name. A last master that can reach no manager and has an older map than
+  the client. A former head that is removed from the cluster during the tour.
+- **Test.** `TestNodeRedisMeetsAChainThatPassesToAMasterItHasLeft` in `internal/server`.

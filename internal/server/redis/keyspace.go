@@ -117,7 +117,7 @@ func (s *Session) mastersOf(m *view.Map, id view.ChainID, newest bool) []string 
 // head port, that is the node itself. On the replica port it takes in chains that the node does not hold: a Redis
 // replica has all of its master's slots, so clients scan one replica in its master's place.
 func (s *Session) covered() coverage {
-	stoodIn := s.node.standIns.scan(s.node.Uptime())
+	stoodIn := s.node.stoodIn().scan(s.node.Uptime())
 	// That asks a manager, which a page in the middle of a chain need not.
 	headed := sync.OnceValue(s.headed)
 	return func(slots view.Range) bool { return stoodIn(slots) || headed()(slots) }
@@ -126,7 +126,7 @@ func (s *Session) covered() coverage {
 // headed is the part of that which goes by the views.
 func (s *Session) headed() coverage {
 	newest := s.confirmMap()
-	m, standsFor := s.node.Map(), map[string]bool{}
+	m, standsFor := s.node.Map(), map[string]bool{view.AnyNode: true}
 	if s.conn.Port == view.ReplicaPort {
 		for id := range view.ChainID(len(m.Chains)) {
 			if _, listed := m.SlotsOf(id); (listed || !newest || m.Chain(id).Retired) && s.lists(s.node.View(id)) {
@@ -145,6 +145,10 @@ func (s *Session) headed() coverage {
 
 func (s *Session) scan(args [][]byte) (any, error) {
 	s.node.NoteScan()
+	if s.roams() {
+		next, names, err := s.roamingPage(args)
+		return encoded(command.AppendScan(nil, next, names)), err
+	}
 	next, names, err := s.page(s.covered(), args...)
 	return encoded(command.AppendScan(nil, next, names)), err
 }
