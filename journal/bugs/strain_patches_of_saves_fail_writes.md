@@ -11,5 +11,7 @@ Scripts: `strain_patches_of_saves_fail_writes`. **Open.**
   which is more work for the same cores and disk. Nothing fails.
 - **Cause.** By reading: `takeTurn` (server/pipeline/limits.go) charges the write window for the request's bytes, and not for the
   megabyte that it logs.
-- **Fix.** None has been tried yet.
+- **Fix.** One attempt was withdrawn. A short write that would log 64 KiB to 1 MiB was thrown away, like one whose reply has outgrown its room, and ran
+  again as a large call that paid the window for its room. The script held in its one run. But the change failed `TestAWriteWhoseReplyKeepsGrowingGetsItsRoom`.
+  The control also failed 48 of 550 writes in its one run, on four cores that other tests were using; that was not looked into.
 - **Test.** `test/known/strain_patches_of_saves_fail_writes.py`, which is expected to fail.
