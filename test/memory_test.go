@@ -1,0 +1,176 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/wait"
+)
+
+// numbered returns a request that ends in so many copies of some words, each with its number in place of a %d.
+func numbered(start []string, count int, words ...string) []string {
+	for i := range count {
+		for _, word := range words {
+			if strings.Contains(word, "%") {
+				word = fmt.Sprintf(word, i)
+			}
+			start = append(start, word)
+		}
+	}
+	return start
+}
+
+// strain is what one kind of client sends.
+type strain struct {
+	name     string
+	requests [][]string
+}
+
+func (s strain) wire() (out []byte) {
+	for _, request := range s.requests {
+		var words [][]byte
+		for _, word := range request {
+			words = append(words, []byte(word))
+		}
+		out = resp.AppendRequest(out, words)
+	}
+	return out
+}
+
+// strains returns each kind of request at about its limit, and the data that they need. Add to it for a new kind.
+func strains() (data strain, kinds []strain) {
+	w, mib, kib := strings.Fields, strings.Repeat("x", 1<<20-1024), strings.Repeat("x", 900)
+	kind := func(name string, requests ...[]string) strain { return strain{name, requests} }
+	multi := func(name string, requests ...[]string) strain {
+		return strain{name, slices.Concat([][]string{{"MULTI"}}, requests, [][]string{{"EXEC"}})}
+	}
+	const saves = "return redis.call('MGET', unpack(KEYS))"
+	library := "#!lua name=l\nredis.register_function{function_name='saves', flags={'no-writes'}, callback=function(KEYS) " + saves + " end}\n" +
+		"redis.register_function('count', function(keys) return redis.call('INCR', keys[1]) end)\n--" + mib[:200_000]
+	data = kind("data", []string{"FUNCTION", "LOAD", library},
+		numbered(w("ZADD {a}top"), 70_000, "%d.5", "player:%018d"), numbered(w("SADD {a}set"), 70_000, "player:%018d"),
+		numbered(w("MSET"), 120_000, "{many}%d", "0123456789"))
+	for i := range 30 {
+		data.requests = append(data.requests, []string{"SET", fmt.Sprint("{a}", i), mib}, []string{"XADD", "{a}ledger", "*", "line", mib},
+			numbered(w("HSET {a}hash"), 1000, fmt.Sprint(i, ":%d"), kib), numbered(w("MSET"), 1000, fmt.Sprint("{guild}", i, ":%d"), kib))
+	}
+	return data, []strain{
+		kind("a value", w("GET {a}0")),
+		kind("large values", numbered(w("MGET"), 30, "{a}%d")),
+		kind("many keys", numbered(w("MGET"), 120_000, "{many}%d")),
+		kind("a hash", w("HGETALL {a}hash")),
+		kind("a stream", w("XRANGE {a}ledger - +"), w("XREAD BLOCK 0 STREAMS {a}ledger 0")),
+		kind("a ranking", w("ZRANGE {a}top 0 -1 WITHSCORES")),
+		kind("unions", w("ZUNION 1 {a}top WITHSCORES"), w("SUNION {a}set {a}none")),
+		kind("picks", w("SRANDMEMBER {a}set 70000"), w("HRANDFIELD {a}hash 30000 WITHVALUES")),
+		kind("exports", w("TAGEXPORT {a}")),
+		kind("exports of many keys", w("TAGEXPORT {guild}"), w("TAGEXPORT {many}")),
+		kind("pages", w("SCAN 0 COUNT 1000000"), w("TAGSCAN {many} 0 COUNT 1000000"), w("HSCAN {a}hash 0 COUNT 1000000")),
+		kind("the feed", w("PICKET FEED 0 OLDEST COUNT 1000")),
+		kind("a script's reply", numbered([]string{"EVAL_RO", saves, "8"}, 8, "{a}%d")),
+		kind("a function's reply", numbered(w("FCALL_RO saves 8"), 8, "{a}%d")),
+		multi("results late in an EXEC", w("MGET {a}0 {a}1"), w("ZUNION 1 {a}top WITHSCORES"), w("SRANDMEMBER {a}set 70000")),
+		kind("large writes", numbered(w("MSET"), 4, "{w}%d", mib)),
+		kind("writes of many words", numbered(w("HSET {w}hash"), 100_000, "%d", "v")),
+		kind("replies to writes", w("SET {a}0 v NX GET")),
+		kind("long TXNs", numbered(w("TXN {w} order"), 30_000, "3", "SET", "{w}step%d", "v")),
+		kind("transfers", w("INCR {w}coins"), append(w("TRANSFER {w} gift 4 GIVE {w}coins {x}coins 1 3 SET {x}gift"), mib[:60_000])),
+		multi("transactions", slices.Repeat([][]string{{"SET", "{w}0", mib}}, 3)...),
+		kind("watched keys", numbered(w("WATCH"), 3500, "{a}%d"+kib), w("XREAD BLOCK 1000 STREAMS {a}quiet $")),
+	}
+}
+
+// strainNode has so many clients of each kind repeat their requests, and read slowly, while the store's tables turn over.
+func strainNode(t *testing.T, addr string, clients int, kinds ...strain) {
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	var wires [][]byte
+	for _, kind := range kinds {
+		wires = append(wires, kind.wire())
+	}
+	writer, write := connect(t, addr), strain{requests: [][]string{numbered([]string{"MSET"}, 100, "{p}%d", strings.Repeat("v", 900))}}.wire()
+	context.AfterFunc(ctx, func() { writer.Close() })
+	running.Go(func() { io.Copy(io.Discard, writer) })
+	running.Go(func() {
+		for range 1000 {
+			writer.Write(write)
+		}
+	})
+	const rounds = 20
+	for range rounds {
+		for _, wire := range slices.Repeat(wires, clients/rounds) {
+			socket := connect(t, addr).(*net.TCPConn)
+			must(t, socket.SetReadBuffer(64<<10))
+			must(t, socket.SetLinger(0))
+			context.AfterFunc(ctx, func() { socket.Close() })
+			running.Go(func() {
+				for range 8 {
+					socket.Write(wire)
+				}
+			})
+			running.Go(func() {
+				for wait.Sleep(ctx, 100*time.Millisecond) {
+					io.CopyN(io.Discard, socket, 100<<10)
+				}
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+//ci:long
+func TestNoKindOfRequestTakesANodePastItsCacheAndAGigabyte(t *testing.T) {
+	t.Parallel()
+	const limit = 64<<20 + 1<<30
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 1, Cache: "64MiB", Settings: view.Settings{Replicas: 1, Chains: 2}})
+	node := c.Nodes()[0]
+	client := redis.NewClient(&redis.Options{Addr: node.Addr, MaxRetries: -1, ReadTimeout: clustertest.Patience, Protocol: 2})
+	defer client.Close()
+	data, kinds := strains()
+	for _, kind := range append([]strain{data}, kinds...) { // A request that is refused would strain nothing.
+		conn := client.Conn()
+		for _, request := range append(kind.requests, []string{"UNWATCH"}) {
+			var words []any
+			for _, word := range request {
+				words = append(words, word)
+			}
+			eventually(t, func(ctx context.Context) error {
+				if err := conn.Do(ctx, words...).Err(); redis.HasErrorPrefix(err, "UNAVAILABLE") || redis.HasErrorPrefix(err, "INDOUBT") {
+					return err
+				} else if err != nil && err != redis.Nil {
+					t.Fatalf("%s: %s: %v", kind.name, request[0], err)
+				}
+				return nil
+			})
+		}
+		must(t, conn.Close())
+	}
+	for _, kind := range kinds {
+		t.Log(kind.name)
+		strainNode(t, node.Addr, 300, kind)
+		eventually(t, func(ctx context.Context) error { // What is left of these clients must not hold the next back.
+			if info := client.InfoMap(ctx, "clients"); len(info.Item("Clients", "connected_clients")) != 1 {
+				return fmt.Errorf("ten clients or more are still there: %v", info)
+			}
+			return nil
+		})
+		t.Logf("the peak so far is %d MiB", expectPeakMemoryBelow(t, node, limit)>>20)
+	}
+	strainNode(t, node.Addr, 40, kinds...)
+	t.Logf("with all at once, the peak is %d MiB", expectPeakMemoryBelow(t, node, limit)>>20)
+}
