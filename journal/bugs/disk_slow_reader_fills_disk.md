@@ -1,6 +1,6 @@
 # One slow reader fills a disk
 
-Scripts: `disk_slow_reader_fills_disk`. **Open.**
+Scripts: `disk_slow_reader_fills_disk`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `disk`.
 - **How it showed.** Promise (docs/storage.md "Garbage in blob files"): blob files take 1.4 to 1.7 times their live bytes, up to
@@ -13,5 +13,7 @@ Scripts: `disk_slow_reader_fills_disk`. **Open.**
 - **Cause.** By reading: `Chain.read` takes `blobs.Pin`, which is meant for short reads. `takeUnpinned`
   (internal/store/blob/pin.go) frees no file of any later era while an earlier one has a reader, even files that were begun after
   the read. Snapshots use `PinPresent` to avoid this, and streams do not.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/disk_slow_reader_fills_disk.py`, which is expected to fail.
+- **Fix.** The store counts the blob files that readings keep. When they are too many, the rest of the reply goes to [a
+  spool](../spools.md), and its reading is closed.
+- **Test.** `TestPinnedCountsTheBlobFilesThatAReadingKeeps` and `TestASlowClientDoesNotDecideHowLongTheStoreIsPinned`.
+- **Cost.** A write and a read of that rest.

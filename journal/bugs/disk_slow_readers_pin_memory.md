@@ -1,6 +1,6 @@
 # Slow readers pin a node's memory
 
-Scripts: `disk_slow_readers_pin_memory`. **Open.**
+Scripts: `disk_slow_readers_pin_memory`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `disk`.
 - **How it showed.** Promise (docs/deploy.md "Memory", docs/storage.md "Memory"): a node takes its --cache and at most about 1 GB
@@ -11,5 +11,7 @@ Scripts: `disk_slow_readers_pin_memory`. **Open.**
   GB. The control has the same writes and the same readers, but all of them start at one moment.
 - **Cause.** By reading: the Reading's Pebble iterator keeps the memtables of its moment after they are flushed. `streamSize`
   counts 260 KiB for such a stream.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/disk_slow_readers_pin_memory.py`, which is expected to fail.
+- **Fix.** Once readings keep more than one flushed memtable, the oldest stream goes to [a spool](../spools.md), and no new one
+  opens meanwhile.
+- **Test.** `TestNoStreamOpensWhileThoseThatAreOpenPinTooMuchMemory` and `TestASlowClientDoesNotDecideHowLongTheStoreIsPinned`.
+- **Cost.** Replies of over 1 MiB wait while that lasts.

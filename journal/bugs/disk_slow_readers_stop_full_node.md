@@ -1,6 +1,6 @@
 # Slow readers stop a nearly full node
 
-Scripts: `disk_slow_readers_stop_full_node`. **Open.**
+Scripts: `disk_slow_readers_stop_full_node`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `disk`.
 - **How it showed.** Promise (docs/storage.md "A full disk", docs/runbook.md "PicketDiskNearlyFull"): on a nearly full disk
@@ -15,5 +15,8 @@ Scripts: `disk_slow_readers_stop_full_node`. **Open.**
   `Engine.Read`), which keeps every table of every chain as of its moment. So each reader holds a whole copy of the tables, and a
   compaction ends in "no space left on device". By the code, one reader is enough once the tables are larger than the reserve;
   that was not run.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/disk_slow_readers_stop_full_node.py`, which is expected to fail.
+- **Fix.** The store does not compact again while readers keep the old tables and the room is used up. Such a stream goes to [a
+  spool](../spools.md), or is cut off after 10 s if that has no room.
+- **Test.** `TestANearlyFullStoreDoesNotCompactAgainWhileTheOldTablesAreKept` and
+  `TestASlowClientDoesNotDecideHowLongTheStoreIsPinned`.
+- **Cost.** On a nearly full disk a slow reader of a large reply may be cut off.

@@ -1,6 +1,6 @@
 # A function's large reply is outside the node's budget for replies, so slow readers use up its memory
 
-Scripts: `scripts_function_replies_use_up_memory`. **Open.**
+Scripts: `scripts_function_replies_use_up_memory`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `scripts`.
 - **How it showed.** Promise (docs/commands.md, Connections; docs/deploy.md): all requests and replies together take at most 680
@@ -9,5 +9,7 @@ Scripts: `scripts_function_replies_use_up_memory`. **Open.**
   it takes about 1,440 MiB. With EVAL_RO it takes 590. --control sends the same code with EVAL_RO.
 - **Cause.** By reading: `keepOpen` (server/pipeline/large.go) knows a script by `Sources()`, which `parseScript` fills only for
   `EVAL`. So the mend for `EVAL_RO` misses functions.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/scripts_function_replies_use_up_memory.py`, which is expected to fail.
+- **Fix.** That of [the unions](strain_k69_unions_outside_budget.md): the claim goes by what the read holds, and no longer by the
+  kind of request.
+- **Test.** `TestAStreamClaimsTheResultThatItKeeps`.
+- **Cost.** Large replies of functions take turns, as those of scripts did.

@@ -1,6 +1,6 @@
 # TAGEXPORT makes its whole reply in memory
 
-Scripts: `strain_export_made_whole_in_memory`. **Open.**
+Scripts: `strain_export_made_whole_in_memory`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `strain`.
 - **How it showed.** Promise (docs/erasing.md; docs/commands.md, Connections; docs/deploy.md): TAGEXPORT takes a tag of any size;
@@ -10,5 +10,6 @@ Scripts: `strain_export_made_whole_in_memory`. **Open.**
   reply in one buffer, outside every budget. --control asks for the same keys with MGET.
 - **Cause.** By reading: the loop in `export` (command/tags.go) does not stop at `x.err`, and reads with `x.state.Get`. After the
   first try has outgrown its room, `x.spill` takes nothing away, so every string piles up in one buffer.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/strain_export_made_whole_in_memory.py`, which is expected to fail.
+- **Fix.** `export` stops at the first error.
+- **Test.** `TestAnExportsFirstTryStopsOnceItHasOutgrownItsRoom`.
+- **Cost.** None.

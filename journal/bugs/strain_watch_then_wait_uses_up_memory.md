@@ -1,6 +1,6 @@
 # Watched keys lie outside the budget
 
-Scripts: `strain_watch_then_wait_uses_up_memory`. **Open.**
+Scripts: `strain_watch_then_wait_uses_up_memory`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `strain`.
 - **How it showed.** Promise (docs/commands.md, Connections; docs/deploy.md): 680 MiB for all requests and replies, a client that
@@ -12,5 +12,9 @@ Scripts: `strain_watch_then_wait_uses_up_memory`. **Open.**
   --control sends UNWATCH before the XREAD.
 - **Cause.** By reading: `RequestReader.Rest` (resp/request.go) ends the claims, though the session keeps its watches. And
   `claimMemory` gives up the request's claim before it has the transaction's.
-- **Fix.** None has been tried yet.
-- **Test.** `test/known/strain_watch_then_wait_uses_up_memory.py`, which is expected to fail.
+- **Fix.** A request's claim lasts until the transaction's has been granted, and a client that blocks with many watched keys keeps
+  its claims.
+- **Test.** `TestWatchedKeysStayClaimedWhileTheirClientBlocks` and
+  `TestWatchedKeysStayClaimedWhileTheyWaitForATransactionsMemory`.
+- **Cost.** Such a client is closed while the node is short of memory, as an idle one is: about 20 of the script's 500 stay.
+  Watches of under 16 KiB are never affected.
