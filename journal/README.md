@@ -125,6 +125,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [fair-shares](fair-shares.md): backpressure in place of refusals: time, memory, the disks and links
 - [impatient-clients](impatient-clients.md): dropping abandoned work, a write window that adapts, and writes that miss the cache
 - [cold-writes](cold-writes.md): what held up purchases beside writes that miss the cache, a simpler window, and why overload is still a miss
+- [spools](spools.md): slow readers, how long they may pin the store, and what a stream claims
 - [large-replies](large-replies.md): making a large reply once, an overdraft for transactions, and the shorter designs that were not built
 - [client-memory](client-memory.md): the first budget for all connections, which fair shares replaced
 - [near-reads](near-reads.md): reads that stay in their zone, and never wait behind a dirty one
