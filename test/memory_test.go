@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -133,6 +134,20 @@ func strainNode(t *testing.T, addr string, clients int, kinds ...strain) {
 	}
 }
 
+// awaitFewClients keeps what is left of one kind of client from holding the next back. Its patience only catches a hang.
+func awaitFewClients(t *testing.T, client *redis.Client) {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	for wait.Sleep(ctx, 20*time.Millisecond) {
+		info := client.InfoMap(ctx, "clients")
+		must(t, info.Err())
+		if clients, err := strconv.Atoi(info.Item("Clients", "connected_clients")); err == nil && clients < 10 {
+			return
+		}
+	}
+	t.Fatal("the node still counts the clients that have gone")
+}
+
 //ci:long
 func TestNoKindOfRequestTakesANodePastItsCacheAndAGigabyte(t *testing.T) {
 	t.Parallel()
@@ -163,12 +178,7 @@ func TestNoKindOfRequestTakesANodePastItsCacheAndAGigabyte(t *testing.T) {
 	for _, kind := range kinds {
 		t.Log(kind.name)
 		strainNode(t, node.Addr, 300, kind)
-		eventually(t, func(ctx context.Context) error { // What is left of these clients must not hold the next back.
-			if info := client.InfoMap(ctx, "clients"); len(info.Item("Clients", "connected_clients")) != 1 {
-				return fmt.Errorf("ten clients or more are still there: %v", info)
-			}
-			return nil
-		})
+		awaitFewClients(t, client)
 		t.Logf("the peak so far is %d MiB", expectPeakMemoryBelow(t, node, limit)>>20)
 	}
 	strainNode(t, node.Addr, 40, kinds...)
