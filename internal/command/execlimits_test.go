@@ -14,6 +14,10 @@ func TestAnExecOverALimitOfSizeOrDepthAppliesNothing(t *testing.T) {
 		"pcalls":         eval("local function f(n) if n > 0 then assert(pcall(f, n - 1)) end end f(20)"),
 		"script's value": eval("redis.call('SET', KEYS[1], string.rep('x', 1100000))"),
 		"script's field": eval("redis.pcall('HSET', KEYS[1], string.rep('x', 1100), 1)"),
+		"command":        eval("redis.pcall('SET', KEYS[1], string.rep('x', 5000000))"),
+		"unpack":         eval("redis.call('SADD', KEYS[1], unpack({}, 1, 20000))"),
+		"bytes":          eval("string.rep('x', 20000):byte(1, -1)"),
+		"packed values":  eval("cmsgpack.unpack(string.rep('x', 20000))"),
 		"grown value":    {"SETRANGE", "{t}item", "1048576", "x"},
 	} {
 		for _, queued := range [][]string{grant, txnOf("id", grant)} {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -230,11 +231,14 @@ func (m *machine) describe(thrown value) error {
 	}
 	described := text[:min(len(text), maxErrorText)] + " script: " + SHA(m.in.Source) + ", on @" + strings.TrimSuffix(m.where, ":") + "."
 	// As in Lua, a script may catch these and raise them again, so only their words are left.
-	if strings.HasSuffix(text, "stack overflow") || strings.HasSuffix(text, "registry overflow") {
+	if stackFull.MatchString(text[max(0, len(text)-maxErrorText):]) {
 		return Limit(described)
 	}
 	return errors.New(described)
 }
+
+// stackFull matches the errors for too many calls or values on Lua's stack.
+var stackFull = regexp.MustCompile(`(stack overflow( \(.*\))?|registry overflow|too many results to unpack)$`)
 
 func (m *machine) plainText(v value) string {
 	if n, is := v.(lua.LNumber); is {

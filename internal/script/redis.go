@@ -73,7 +73,7 @@ func (m *machine) send() (reply value, failed bool) {
 			return m.errorOf("ERR Lua redis lib command arguments must be strings or integers"), true
 		}
 		if len(m.arena)+len(word) > maxCommand {
-			return m.errorOf("ERR request exceeds maximum allowed size (4 MiB)"), true
+			m.halt(Limit("ERR request exceeds maximum allowed size (4 MiB)"))
 		}
 		m.scan(len(word))
 		start := len(m.arena)
