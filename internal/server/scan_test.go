@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -85,26 +87,42 @@ func TestAStandInCoversItsChainAfterARestart(t *testing.T) {
 }
 
 // The tour has been to c, and is at b when a's chain passes to c. It will never come to a.
-func TestNodeRedisMeetsAChainThatPassesToAMasterItHasLeft(t *testing.T) {
+func TestNodeRedisIsToldOfAChainThatPassesToAMasterItHasLeft(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.connect("a").send("SET b 1", "SET a 1", "SET d 1", "SET e 1").want("+OK", "+OK", "+OK", "+OK")
 		client := c.connect("b").send("CLIENT SETINFO LIB-NAME node-redis", "CLIENT SETINFO LIB-VER 6.4.0").want("+OK", "+OK")
-		cursor, met := "0", false
-		page := func() {
-			reply := client.send("SCAN " + cursor + " COUNT 1").reply()
-			cursor, met = strings.Fields(reply)[2], met || strings.Contains(reply, "$1 b")
+		scan := func(want string, afterFirstPage func()) {
+			t.Helper()
+			var met []string
+			for cursor, pages := "0", 0; (pages == 0 || cursor != "0") && pages < 100; pages++ {
+				if pages == 1 {
+					afterFirstPage()
+				}
+				words := strings.Fields(client.send("SCAN " + cursor + " COUNT 1").reply())
+				if words[0] == "-ERR" {
+					met = words[:1]
+					break
+				}
+				cursor = words[2]
+				if _, err := strconv.ParseUint(cursor, 10, 46); err != nil {
+					t.Error(err)
+				}
+				for i := 5; i < len(words); i += 2 {
+					met = append(met, words[i])
+				}
+			}
+			slices.Sort(met)
+			if got := strings.Join(met, " "); got != want {
+				t.Errorf("the scan gave %q, and not %q", got, want)
+			}
 		}
-		if page(); cursor == "0" || met {
-			t.Fatal("the first page has too much")
-		}
-		c.chains[0].setMembers("c", "b")
-		c.tell("b", "c")
-		c.nodes["b"].Map().Chain(0).FormerHeads = []string{"a"}
-		for pages := 0; cursor != "0" && pages < 100; pages++ {
-			page()
-		}
-		if !met || cursor != "0" {
-			t.Errorf("at cursor %s, the scan has met the key: %v", cursor, met)
-		}
+		scan("a d e", func() { c.nodes["b"].Map().Chain(1).FormerHeads = []string{"d"} })
+		scan("-ERR", func() {
+			c.chains[0].setMembers("c", "b")
+			c.tell("b", "c")
+			c.nodes["b"].Map().Chain(0).FormerHeads = []string{"a"}
+			scan("a b d e", func() {})
+		})
+		scan("a b d e", func() {})
 	})
 }

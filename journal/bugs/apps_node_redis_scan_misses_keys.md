@@ -12,10 +12,11 @@ Scripts: `apps_node_redis_scan_misses_keys`. **Fixed.**
   head leaves the map, so there is no error.
 - **Fix.** The tour's last master must make up for it, and no master knows that it is the last. So for a client that names itself
   node-redis 5 or later, every master also covers each chain that has former heads. A chain may change heads behind the cursor. So
-  the cursor's high bits count such slots, and a scan that finds more at its end starts again.
-- **Not chosen.** An error needs the time at which the tour began, which no node knows. State on the connection is lost by a
-  reconnect, and is shared by scans that run side by side.
-- **Cost.** For an hour or more after a chain has changed heads, node-redis gets its keys from every master. Its cursors may pass 2^46.
+  the connection notes what each scan has skipped, and its last page fails if any of that has.
+  A count in the cursor [did harm](relay_node_redis_cursor_loses_keys.md).
+- **Not chosen.** An error needs the time at which the tour began, which no node knows.
+- **Cost.** For an hour or more after a chain has changed heads, node-redis gets its keys from every master.
 - **What is left** (by reading). A client that hides its name. A last master that can reach no manager and has an older map than
-  the client. A former head that is removed from the cluster during the tour.
-- **Test.** `TestNodeRedisMeetsAChainThatPassesToAMasterItHasLeft` in `internal/server`.
+  the client. A former head that is removed from the cluster during the tour. At the last master, a reconnect, or
+  two scans of one connection that stand at the same cursor and have skipped different chains, or over 64 scans at once.
+- **Test.** `TestNodeRedisIsToldOfAChainThatPassesToAMasterItHasLeft` in `internal/server`.
