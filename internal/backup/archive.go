@@ -176,6 +176,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 			r.add(view.ChainID(id), &followed{ChainFiles: ChainFiles{File: File{Position: files.end()}, Retired: files.Retired}, tenure: m.tenureOf(view.ChainID(id))})
 		}
 	}
+	r.atCut = r.follower.state()
 	if r.tailer, err = newTailer(ctx, c, own, r.ends(), nextRound); err != nil {
 		return err
 	}
@@ -227,6 +228,8 @@ type archiver struct {
 	cuts int64
 	// unwritten is a cut whose changes are stored, while it may or may not be.
 	unwritten *Cut
+	// atCut is where each chain was at the last cut that is stored.
+	atCut map[view.ChainID]followed
 
 	tailer *tailer
 	// covered is the newest of its rounds that was stored before the cut began.
@@ -269,7 +272,7 @@ func (r *archiver) addCut(ctx context.Context) error {
 	if err := r.own.expect(ctx); err != nil {
 		return err
 	} else if r.unwritten != nil {
-		return r.write(ctx)
+		return r.writeIfWhole(ctx)
 	}
 	r.covered = r.tailer.written.Load()
 	cut := Cut{Changes: map[view.ChainID][]File{}, Snapshots: map[view.ChainID]File{}, NextRound: r.covered + 1}
@@ -296,6 +299,13 @@ func (r *archiver) addCut(ctx context.Context) error {
 	}
 	cut.RequiredFormat = r.requiredFormat(ctx)
 	r.unwritten = &cut
+	return r.writeIfWhole(ctx)
+}
+
+func (r *archiver) writeIfWhole(ctx context.Context) error {
+	if err := r.expectFiles(ctx, *r.unwritten); err != nil {
+		return err
+	}
 	return r.write(ctx)
 }
 
@@ -312,7 +322,7 @@ func (r *archiver) write(ctx context.Context) error {
 	if err := r.storage.count(ctx, "", r.cuts, r.cuts+1); err != nil {
 		return err
 	}
-	r.cuts, r.unwritten = r.cuts+1, nil
+	r.cuts, r.unwritten, r.atCut = r.cuts+1, nil, r.follower.state()
 	r.own.end.Store(&numberedCut{cut, r.cuts})
 	r.Added(cut)
 	return nil

@@ -23,6 +23,7 @@ type Crossing struct {
 	// It is the "outcome" if nobody knows that any more. The home has then given, and been neither paid nor refunded.
 	// It is "unasked" if the other chain could not be asked for that. It then stays pending, for good if that chain has forgotten it.
 	// It is the "verdict" if a payee has been paid, and another chain has lost the away half. That is delivered again, and could be refused.
+	// It is the "erasure" if another lost chain has it pending for a player whom this restore erases.
 	Undone string
 	// Steps are the transfer's, if its home is still known or it has further payees. Otherwise Keys are those that its away half changed.
 	// A transfer that ran within a lost chain has neither.

@@ -47,6 +47,16 @@ func (l *loss) expectEndArchived(ctx context.Context, id view.ChainID) error {
 	return errGone
 }
 
+// hasEndedByTheCut reports whether a lost chain's files have the merge that retired it. Its disks could then tell nothing more.
+func (l *loss) hasEndedByTheCut(ctx context.Context, id view.ChainID) (bool, error) {
+	if chain := l.cluster.chain(id); !chain.Lost || !chain.Retired || l.tenureOf(id).any {
+		return false, nil
+	}
+	return l.source.hasTenure(ctx, id, func(t view.Tenure) bool {
+		return t.Move.From == id && t.Slots == view.NoSlots && t.Stage == view.Released
+	})
+}
+
 // hasTenure reports whether a chain's files have a tenure that matches. It reads the newest first.
 func (s *source) hasTenure(ctx context.Context, id view.ChainID, match func(view.Tenure) bool) (bool, error) {
 	for _, file := range slices.Backward(s.Chains[id].files()) {

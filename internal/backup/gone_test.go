@@ -72,3 +72,26 @@ func (s *shop) giveUpRetired() {
 	must(s.t, err)
 	s.wipe(doomed)
 }
+
+//ci:long
+func TestARestoreWaitsForNoChainWhoseEndIsArchived(t *testing.T) {
+	dir, s := t.TempDir(), start(t, cluster.Config{Nodes: 3})
+	s.commit(client.NewTxn().Set("{a}coins", "100"))
+	a := s.startArchive(s.options(), dir)
+	a.await(1)
+	s.reshape(1, func() {})
+	a.await(2)
+	a.stop()
+	for _, node := range s.Nodes() {
+		node.Kill()
+	}
+	s.wipe(s.Nodes())
+	_, err := s.Await(clustertest.Context(t), func(s *control.Status) bool { return s.Chain(0).Lost && s.Chain(1).Lost })
+	must(t, err)
+	mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, 0, nil)
+	must(t, err)
+	if mended.Waits {
+		t.Fatalf("it waits for chains %v", mended.AlsoLost)
+	}
+	s.expectNumber("{a}coins", 100)
+}

@@ -68,6 +68,8 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 			return nil, unchanged(fmt.Errorf("%s has no {hash tag}", key))
 		} else if l.slots().Has(command.SlotOfTag(tag)) {
 			l.Erased = append(l.Erased, key)
+		} else {
+			l.erasedElsewhere = append(l.erasedElsewhere, tag)
 		}
 	}
 	err = l.investigate(ctx)
@@ -224,6 +226,8 @@ type loss struct {
 	catalog []byte
 	// untraced are slots that have left the chain without a trace of each of its inner transfers.
 	untraced []view.Range
+	// erasedElsewhere are the tags to erase that belong to other chains.
+	erasedElsewhere [][]byte
 	// hasErased is set once this run has seen to that, in a chain that was still sealed.
 	hasErased bool
 }
@@ -308,24 +312,13 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 	if err := l.bindElsewhere(ctx); err != nil {
 		return err
 	}
+	if err := l.tolerate(l.listForErased(ctx), c.Options); err != nil {
+		return err
+	}
 	slices.Sort(l.inner)
 	l.listUnpaid()
 	l.findNewerFunctions(ctx)
 	return l.rehearse(ctx)
-}
-
-// endIfErased is for a transfer in the restored outbox. One that could only be delivered once the chain is open would
-// keep its home from being erased before that. So it is ended, and listed.
-func (l *loss) endIfErased(number command.Serial) {
-	parcel, _ := command.ParcelIn(l.excerpt.State(), number)
-	_, ends := l.outcomes[number]
-	if l.isErased(parcel) && !ends && !slices.Contains(l.inner, number) {
-		l.endAndList(number, parcel)
-	}
-}
-
-func (l *loss) isErased(parcel command.Parcel) bool {
-	return slices.ContainsFunc(l.Erased, func(key string) bool { return bytes.Equal(view.TagOf([]byte(key)), parcel.HomeTag()) })
 }
 
 // survey reads what the other chains have done since the cut: first in the archive, which outlasts their feeds, and then in those.
@@ -383,6 +376,9 @@ func (l *loss) readFeed(ctx context.Context, other view.ChainID, use func(effect
 	}
 	if !l.cluster.mayHaveServed(other, l.Manifest) && !l.tenureOf(other).any {
 		return l.expectEndArchived(ctx, other)
+	}
+	if ended, err := l.hasEndedByTheCut(ctx, other); ended || err != nil {
+		return err
 	}
 	if l.idle[other] = l.hasOnlyTheArchive(ctx, other); l.idle[other] {
 		return nil

@@ -47,23 +47,7 @@ func (l *loss) refusedByArchive(ctx context.Context, other view.ChainID, numbers
 		return nil, nil
 	}
 	rehearsal := command.NewRehearsal(slices.Collect(maps.Values(l.sales.elsewhere)))
-	err := l.source.scan(ctx, other, func(effects kv.Batch, _ int64) error {
-		rehearsal.Apply(effects)
-		return ctx.Err()
-	})
-	if err != nil {
-		return nil, err
-	}
-	recent := trail{at: l.Chains[other].end()}
-	err = l.source.eachSpan(ctx, func(s *span) error {
-		if s.Chain == other && recent.follow(s) {
-			for _, effects := range s.Entries {
-				rehearsal.Apply(effects)
-			}
-		}
-		return nil
-	})
-	if err != nil {
+	if err := l.replayArchived(ctx, other, rehearsal.Apply); err != nil {
 		return nil, err
 	}
 	turn := kv.Turn{Time: kv.Timestamp(time.Now().UnixMilli()), Format: l.cluster.settings.Format}
@@ -74,6 +58,26 @@ func (l *loss) refusedByArchive(ctx context.Context, other view.ChainID, numbers
 		refused[number] = isInFiles && !rehearsal.Run(parcel, turn)
 	}
 	return refused, nil
+}
+
+// replayArchived passes apply all that another chain's restore will give it.
+func (l *loss) replayArchived(ctx context.Context, other view.ChainID, apply func(kv.Batch)) error {
+	err := l.source.scan(ctx, other, func(effects kv.Batch, _ int64) error {
+		apply(effects)
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	recent := trail{at: l.Chains[other].end()}
+	return l.source.eachSpan(ctx, func(s *span) error {
+		if s.Chain == other && recent.follow(s) {
+			for _, effects := range s.Entries {
+				apply(effects)
+			}
+		}
+		return nil
+	})
 }
 
 // noteHalfStands is for a delivery that shows only because its chain's disks have come back during this run.

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"gocloud.dev/gcerrors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 var (
@@ -56,4 +59,57 @@ func (o *ownership) read(ctx context.Context, name string, into any) error {
 		return fmt.Errorf("%s no longer has %s; %w", o.storage.location, name, errLostFile)
 	}
 	return err
+}
+
+// expectFiles fails unless the location has every file of a cut. Until the cut is stored only this process names them, so an
+// earlier copy of the folder that lacks some passes for this one. The archive then goes back to its last cut, and reads them again.
+func (r *archiver) expectFiles(ctx context.Context, cut Cut) error {
+	var names []string
+	for id, file := range cut.Snapshots {
+		if file.SHA256 != "" {
+			names = append(names, snapshotName(id, file))
+		}
+	}
+	for id, files := range cut.Changes {
+		for _, file := range files {
+			names = append(names, changesName(id, file))
+		}
+	}
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(askedAtOnce)
+	for _, name := range names {
+		asking.Go(func() error {
+			object, err := r.storage.open(ctx, name)
+			if err == nil {
+				object.Close()
+			}
+			return err
+		})
+	}
+	err := asking.Wait()
+	if gcerrors.Code(err) != gcerrors.NotFound {
+		return err
+	}
+	r.unwritten = nil
+	r.goBackTo(r.atCut)
+	return fmt.Errorf("%s has lost changes that were stored since the last cut, so they will be read again: %w", r.storage.location, err)
+}
+
+func (f *follower) state() map[view.ChainID]followed {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	state := map[view.ChainID]followed{}
+	for id, files := range f.chains {
+		state[id] = *files
+	}
+	return state
+}
+
+func (f *follower) goBackTo(state map[view.ChainID]followed) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	clear(f.chains)
+	for id, files := range state {
+		f.chains[id] = &files
+	}
 }

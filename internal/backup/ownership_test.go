@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -54,4 +55,41 @@ func TestAnArchiveAddsNothingToAnEarlierCopyOfItself(t *testing.T) {
 	if added := stored() - before; added > 1 { // One round may have been on its way.
 		t.Errorf("it has stored %d more files", added)
 	}
+}
+
+//ci:long
+func TestAnArchiveReadsAgainWhatItsFolderHasLostSinceTheLastCut(t *testing.T) {
+	s, dir := startInPairs(t, 3), t.TempDir()
+	s.awaitOwnNodes()
+	ctx, stop := context.WithTimeout(t.Context(), 5*clustertest.Patience)
+	defer stop()
+	changes := func() []string {
+		names, _ := filepath.Glob(filepath.Join(dir, "changes", "*", "*"))
+		return names
+	}
+	var atCut []string
+	var revive func()
+	var hasLost bool
+	must(t, backup.Archive(ctx, s.options(), dir, backup.Archiving{Every: 50 * time.Millisecond, Began: func(*backup.Manifest) {},
+		Added: func(backup.Cut) {
+			if atCut = changes(); hasLost {
+				stop()
+			} else if revive == nil {
+				revive = s.takeDown(2)
+				s.commit(client.NewTxn().IncrBy("{b}coins", 1))
+			}
+		},
+		Missed: func(error) {
+			later := slices.DeleteFunc(changes(), func(name string) bool { return slices.Contains(atCut, name) })
+			if len(later) > 0 && revive != nil && !hasLost {
+				must(t, os.Remove(later[0]))
+				hasLost = true
+				revive()
+			}
+		}}))
+	if ctx.Err() != context.Canceled {
+		t.Fatal("it has added no cut since the loss")
+	}
+	_, err := backup.Check(clustertest.Context(t), backup.Options{}, dir)
+	must(t, err)
 }

@@ -64,7 +64,7 @@ func (l *loss) bindToVerdict(number command.Serial, parcel command.Parcel) {
 	case !command.IsDone(verdict):
 	case l.slots().Has(parcel.Away()):
 		l.sales.rerun[number] = parcel
-	case l.isErased(parcel): // Nothing of its home may stay pending.
+	case l.isErased(parcel): // Nothing of an erased player may stay pending.
 		l.listAwayHalf(number, parcel)
 	default:
 		l.sales.elsewhere[number] = parcel
@@ -121,18 +121,21 @@ func (l *loss) rehearse(ctx context.Context) error {
 	return nil
 }
 
-// rerunAwayHalves comes before any other settlement, so the keys are as in the rehearsal. Only a deadline can have passed since.
+// rerunAwayHalves comes before any other settlement, so the keys are as in the rehearsal. But a deadline can have
+// passed since, and an earlier run that could not ask every chain may have given a half up.
 func (l *loss) rerunAwayHalves(ctx context.Context, f *filler) error {
 	listed := len(l.Crossings)
 	for _, r := range l.sales.rehearsed {
-		var outcome []byte
+		var body []byte
 		if r.Action == actSettle {
-			outcome = l.outcomes[r.Transfer]
+			body = l.outcomes[r.Transfer]
+		} else {
+			r.Label, body = l.sales.rerun[r.Transfer].Label(), parcelRow(l.sales.rerun[r.Transfer])
 		}
-		answer, err := f.step(ctx, r, outcome)
+		answer, err := f.step(ctx, r, body)
 		if err != nil {
 			return err
-		} else if answer.Outcome != nil && !command.IsDone(answer.Outcome) {
+		} else if answer.GivenUp || answer.Outcome != nil && !command.IsDone(answer.Outcome) {
 			l.listAwayHalf(r.Transfer, l.sales.rerun[r.Transfer])
 		}
 	}

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -73,19 +76,52 @@ func TestATraceNamesTheOtherPartsOfItsSale(t *testing.T) {
 //
 //ci:long
 func TestASaleThatHasPaidAPayeeStaysDone(t *testing.T) {
-	stageAWaitingSale(t, false)
+	stageAWaitingSale(t, false, nil)
 }
 
 // B11
 //
 //ci:long
 func TestASaleRunsAgainAfterTheRefundThatItWaitedFor(t *testing.T) {
-	stageAWaitingSale(t, true)
+	stageAWaitingSale(t, true, nil)
 }
 
-func stageAWaitingSale(t *testing.T, refunded bool) {
+// B11. Only chain 2 knows of the refund, and its disks are not mounted during the first run.
+//
+//ci:long
+func TestASecondRunListsTheHalfThatTheFirstGaveUp(t *testing.T) {
+	stageAWaitingSale(t, true, func(s *shop, dir string) {
+		status, err := s.Status(clustertest.Context(t))
+		must(t, err)
+		nodes := slices.Concat(status.Chain(0).Members, status.Chain(2).Members)
+		restart := func(names []string, change func(disk string) error) {
+			for _, name := range names {
+				s.Process(name).Kill()
+			}
+			for _, name := range names {
+				must(t, errors.Join(change(s.Process(name).Dir), s.Process(name).Start()))
+			}
+		}
+		for _, isMounted := range []bool{false, true} {
+			if isMounted {
+				restart(status.Chain(2).Members, func(disk string) error { return errors.Join(os.RemoveAll(disk), os.Rename(disk+".kept", disk)) })
+			} else {
+				restart(nodes, func(disk string) error { return os.Rename(disk, disk+".kept") })
+			}
+			_, err = s.Await(clustertest.Context(t), func(s *control.Status) bool {
+				return s.Chain(0).Lost != isMounted && s.Chain(2).Lost != isMounted && s.Chain(2).Writable == isMounted
+			})
+			must(t, err)
+			mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, 0, nil)
+			must(t, err)
+			s.expectUndone(mended, map[string]string{"sale": "away"})
+		}
+	})
+}
+
+func stageAWaitingSale(t *testing.T, refunded bool, restore func(s *shop, dir string)) {
 	for range 3 {
-		if restoreAWaitingSale(t, refunded) {
+		if restoreAWaitingSale(t, refunded, restore) {
 			return
 		}
 	}
@@ -93,8 +129,12 @@ func stageAWaitingSale(t *testing.T, refunded bool) {
 }
 
 // restoreAWaitingSale returns false, before any loss, if the machine was so slow that the sale gave up waiting.
-func restoreAWaitingSale(t *testing.T, refunded bool) (staged bool) {
-	const buyer, seller, smith, friend = "{b}", "{f}", "{d}", "{a}" // in chains 0, 0, 1 and 2
+func restoreAWaitingSale(t *testing.T, refunded bool, restore func(s *shop, dir string)) (staged bool) {
+	buyer, seller, smith, friend := "{b}", "{f}", "{d}", "{a}" // in chains 0, 0, 2 and 2
+
+	if restore != nil {
+		smith = "{c}" // In chain 1, his pay outlasts a loss of chain 2.
+	}
 	dir, s := t.TempDir(), startInPairs(t, 3)
 	s.commit(client.NewTxn().Set(buyer+"coins", "1000"))
 	s.commit(client.NewTxn().Set(seller+"swords", "1"))
@@ -123,6 +163,10 @@ func restoreAWaitingSale(t *testing.T, refunded bool) (staged bool) {
 	}
 	if refunded {
 		must(t, s.store.Transfer(clustertest.Context(t), sale))
+		if restore != nil {
+			restore(s, dir)
+			return true
+		}
 		s.loseOnly(0)
 		s.expectOutput([]string{"0 transfers cross"}, "restore", dir, "--chain=0")
 		must(t, s.store.Transfer(clustertest.Context(t), sale))

@@ -171,6 +171,9 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 		return s.fill(state, turn)
 	case s.Action == actDeliver:
 		effects, s.answer.Outcome, err = command.DeliverRestored(state, turn, s.Chain, s.Transfer)
+		if err == nil && !command.IsUnsettled(state, s.Transfer) {
+			err = s.recallSettled(state, turn)
+		}
 		return effects, err
 	case s.Action == actSettle:
 		return command.SettleRestored(state, turn, s.Transfer, s.rows)
@@ -179,6 +182,24 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 		return effects, err
 	}
 	return nil, nil
+}
+
+// parcelRow wraps a parcel for actDeliver, which only rows may follow. It is never stored.
+func parcelRow(parcel command.Parcel) (rows kv.Batch) {
+	rows.Add(kv.Op{Kind: kv.Put, Key: awaitsKey, Value: parcel.Pack()})
+	return rows
+}
+
+// recallSettled says what an earlier run has done with a parcelRow's transfer.
+func (s *step) recallSettled(state kv.Reader, turn kv.Turn) error {
+	for op := range s.rows.Ops() {
+		outcome, forgotten, err := command.Recall(state, turn, s.Chain, s.Transfer, s.Label, op.Value)
+		if err != nil {
+			return err
+		}
+		s.answer.GivenUp = !forgotten && (outcome == nil || !command.IsDone(outcome))
+	}
+	return nil
 }
 
 func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {

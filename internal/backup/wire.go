@@ -87,6 +87,7 @@ const (
 	// actRecall asks a Transfer's away chain for its Outcome, and is followed by the parcel.
 	actRecall action = "recall"
 	// actDeliver runs the away half of a Transfer from a sealed chain to itself, and gets its Outcome.
+	// If parcelRow follows, it also learns whether an earlier run has GivenUp that half.
 	actDeliver action = "deliver"
 	// actSettle ends a Transfer in a sealed chain's outbox, and is followed by its outcome, if that is known.
 	actSettle action = "settle"
@@ -157,7 +158,9 @@ type reply struct {
 	Awaits awaited `json:"awaited,omitempty"`
 	// Unfinished says why a staged tag has left its chain sealed.
 	Unfinished string `json:"unfinished,omitempty"`
-	WasBlind   bool   `json:"was_blind,omitempty"`
+	// GivenUp says that a transfer within a sealed chain has been settled, and its away half was not done.
+	GivenUp  bool `json:"given_up,omitempty"`
+	WasBlind bool `json:"was_blind,omitempty"`
 }
 
 // refusal is an error that crosses the wire.

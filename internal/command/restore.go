@@ -525,6 +525,11 @@ func (p Parcel) DoneReceipt() (effects kv.Batch) {
 // HomeTag returns the tag of its home, without braces.
 func (p Parcel) HomeTag() []byte { return view.TagOf(p.args[0]) }
 
+// IsFor reports whether its other half names a key with that hash tag.
+func (p Parcel) IsFor(tag []byte) bool {
+	return SlotOfTag(tag) == p.away && slices.ContainsFunc(p.args, func(word []byte) bool { return bytes.Equal(view.TagOf(word), tag) })
+}
+
 // HomeLegs reports whether its home gives anything, which a refund brings back, and whether it gets anything, or a line.
 func (p Parcel) HomeLegs() (gives, gets bool) {
 	t, err := newTransfer(p.args)
