@@ -160,6 +160,11 @@ func (t *transaction) run(x *execution, p Protocol, out []byte) []byte {
 	}
 	start, before := x.spilled+len(out), x.savepoint()
 	out = AppendArray(out, len(t.queued))
+	if !t.write { // A stream claims its memory at its first piece, which may come before any but the first command has run.
+		for _, q := range t.queued[1:] {
+			x.holdResult(q.largestResult())
+		}
+	}
 	for _, q := range t.queued {
 		switch {
 		case q.txn != nil:

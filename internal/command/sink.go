@@ -37,6 +37,18 @@ func recordsKept(keys int) int { return min(keys, 1024) * 4 << 10 }
 // holdResult must come before the spilling of a result that takes so much memory.
 func (x *execution) holdResult(bytes int) { x.result = max(x.result, bytes) }
 
+// largestResult is about the most that a read in an EXEC may pass to holdResult.
+func (s *spec) largestResult() int {
+	switch s.name {
+	case "sunion", "sinter", "sdiff", "zunion", "zinter", "zdiff", "srandmember", "hrandfield", "zrandmember":
+		return 2 * maxGathered
+	}
+	if s.script {
+		return MaxWriteReply
+	}
+	return 0
+}
+
 var errSinkClosed = errors.New("ERR the reply is no longer wanted")
 
 // spill follows each item of a reply that may be long, and returns what to append the next to.
