@@ -257,3 +257,24 @@ func TestAStreamClaimsTheResultThatItKeeps(t *testing.T) {
 		})
 	}
 }
+
+func TestABriefStreamWaitsOnlyForBriefOnesThatPinTooMuchMemory(t *testing.T) {
+	slowReaders(t, func(t *testing.T, c *cluster, node string, store *fakeStore) {
+		request, reply := c.longRead()
+		save := strings.Repeat("s", 500_000)
+		c.connect("a").pour(encode("SET", "b", save)).want("+OK")
+		mget, saves := encode("MGET", "b", "b", "b", "b", "b"), []byte("*5\r\n"+strings.Repeat("$500000\r\n"+save+"\r\n", 5))
+		store.told.Store(&kv.Pinned{MuchMemory: true})
+		var got []<-chan []byte
+		for i, request := range [][]byte{request, mget, mget} {
+			got = append(got, c.readSlowly(node, request))
+			if time.Sleep(time.Second); int(store.readings.Load()) != min(i+1, 2) {
+				t.Errorf("%d readings are open for %d requests", store.readings.Load(), i+1)
+			}
+		}
+		store.told.Store(&kv.Pinned{})
+		for i, reply := range [][]byte{reply, saves, saves} {
+			wantWhole(t, <-got[i], reply)
+		}
+	})
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 // Store is what streamed reads need of the node's store.
@@ -42,7 +43,7 @@ type spooler struct {
 	watching bool
 	running  sync.WaitGroup
 
-	barring bool // see bar
+	barred [3]bool // see bar
 }
 
 // add takes a stream whose first piece has been sent.
@@ -78,7 +79,7 @@ func (sp *spooler) list() []*stream {
 	defer sp.mu.Unlock()
 	if len(sp.streams) == 0 {
 		sp.watching = false
-		sp.bar(false)
+		sp.bar(nil)
 	}
 	return slices.Clone(sp.streams)
 }
@@ -86,7 +87,7 @@ func (sp *spooler) list() []*stream {
 // relieve spools or cuts off at most one stream, since that may be all that it takes. It reports whether it has.
 func (sp *spooler) relieve(streams []*stream) bool {
 	if time.Since(streams[0].openedAt) < firstLook {
-		sp.bar(false)
+		sp.bar(nil)
 		return false
 	}
 	pinned := sp.store.Pinned()
@@ -100,7 +101,11 @@ func (sp *spooler) relieve(streams []*stream) bool {
 	for _, s := range streams {
 		kept += s.kept.Load()
 	}
-	sp.bar(pinned.MuchMemory && len(streams) > 0 || kept > maxKept)
+	if pinned.MuchMemory || kept > maxKept {
+		sp.bar(streams)
+	} else {
+		sp.bar(nil)
+	}
 	for _, s := range streams {
 		heavy := s.kept.Load() > restingSize
 		spoolAfter, cutAfter := patience(pinned, heavy && kept > maxKept, heavy && s.part.Contended())
@@ -152,16 +157,16 @@ func (sp *spooler) cutOff(s *stream, reason error) {
 }
 
 // bar has new streams wait while the open ones keep too much memory, or they could come faster than they are spooled.
-func (sp *spooler) bar(barring bool) {
-	if barring == sp.barring {
-		return
+// Only the parts of the budget that the slow streams use are barred, so a brief reply never waits for a long one's client.
+func (sp *spooler) bar(slow []*stream) {
+	const all = 1 << 30
+	for i, part := range [...]*wait.Semaphore{sp.budget.Streams, sp.budget.BriefStreams, sp.budget.Results} {
+		barred := slices.ContainsFunc(slow, func(s *stream) bool { return s.part == part })
+		if barred && !sp.barred[i] {
+			part.Grow(-all)
+		} else if !barred && sp.barred[i] {
+			part.Grow(all)
+		}
+		sp.barred[i] = barred
 	}
-	sp.barring = barring
-	all := 1 << 30
-	if barring {
-		all = -all
-	}
-	sp.budget.Streams.Grow(all)
-	sp.budget.BriefStreams.Grow(all)
-	sp.budget.Results.Grow(all)
 }
