@@ -61,3 +61,23 @@ func TestADrainingNodeHasTransactionsRefreshTheMap(t *testing.T) {
 		})
 	})
 }
+
+func TestAMovedWatchDoomsOnlyATransactionOfItsSlot(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const moved = "-MOVED 3300 b:7000"
+		client := c.connect("a").send("READONLY").want("+OK")
+		whileDraining(t, c, func() {
+			client.send("WATCH b").want(moved)
+			c.chains[1].setMembers("a", "b", "c")
+			c.tell("a", "b", "c")
+			client.send("MULTI", "INCR a", "EXEC").want("+OK", "+QUEUED", "*1 :1")
+			client.send("WATCH b").want(moved)
+			c.chains[0].setMembers("a", "b", "c")
+			c.tell("a", "b", "c")
+			client.send("MULTI", "INCR b", "EXEC").want("+OK")
+			client.reply()
+			client.reply()
+		})
+		c.connect("b").send("GET b").want("$-1")
+	})
+}

@@ -24,7 +24,11 @@ func (s *Session) MovedWatch(request *command.Request, now time.Duration) error 
 			return errStopping
 		}
 	}
-	return s.Moved(request, draining, now)
+	err := s.Moved(request, draining, now)
+	if err != nil {
+		s.transaction().elsewhere.Add(request.Slot(), false)
+	}
+	return err
 }
 
 func (s *Session) isGoRedis() bool { return strings.HasPrefix(s.library, "go-redis") }

@@ -11,6 +11,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/server/lane"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // ErrSubmitted says that the command has become a data request, whose reply will stand for its own.
@@ -34,6 +36,7 @@ type transaction struct {
 	awaiting  int               // WATCHes that have not been answered
 	begun     bool              // one has been submitted
 	unvouched bool              // one has failed
+	elsewhere lane.Moved        // the slots of those that got MOVED
 
 	open   bool // MULTI has been sent
 	failed bool // and a command has been refused since
@@ -91,7 +94,7 @@ func (s *Session) NotParsed(name []byte) {
 }
 
 // Queue adds a data command to the transaction, and appends its reply for now.
-func (s *Session) Queue(words [][]byte, out []byte) ([]byte, error) {
+func (s *Session) Queue(slot view.Slot, words [][]byte, out []byte) ([]byte, error) {
 	if !command.MayQueue(words[0]) {
 		return nil, command.ErrNotInMulti
 	}
@@ -103,6 +106,7 @@ func (s *Session) Queue(words [][]byte, out []byte) ([]byte, error) {
 		s.txn.words = append(s.txn.words, bytes.Clone(word))
 	}
 	s.txn.replies = append(s.txn.replies, nil)
+	s.txn.unvouched = s.txn.unvouched || s.txn.elsewhere.Has(slot)
 	return command.AppendSimple(out, "QUEUED"), nil
 }
 
@@ -150,12 +154,18 @@ func (s *Session) unwatch([][]byte) (any, error) {
 }
 
 // watch dooms the next EXEC if it fails, since a client that pipelines may not have looked at its reply.
+// But a library follows a MOVED unseen, and ends that transaction at the other node. So that dooms only an EXEC of its slot.
 func (s *Session) watch(keys [][]byte) (any, error) {
 	if s.InMulti() {
 		return redisError("ERR WATCH inside MULTI is not allowed"), nil
 	}
 	t := s.transaction()
+	size := t.size
 	err := s.submitWatch(t, keys)
+	if _, moved := err.(backend.Redirection); moved && !t.begun {
+		t.watched, t.size = nil, size
+		return nil, err
+	}
 	t.unvouched = t.unvouched || err != ErrSubmitted
 	return nil, err
 }
