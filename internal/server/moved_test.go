@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-func TestNoWritePassesAMovedOneThoughTheHeadComesBack(t *testing.T) {
+// A library would send the whole pipeline again if its connection ended, and has few redirections to spend.
+func TestAConnectionGoesOnWhenAMovedSlotsHeadComesBack(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		client := c.connect("a").send("CLUSTER SLOTS").want("*2...")
 		c.chains[0].setMembers("b", "c", "a")
@@ -15,12 +16,10 @@ func TestNoWritePassesAMovedOneThoughTheHeadComesBack(t *testing.T) {
 		client.send("SET b 1").want("-MOVED 3300 b:7000")
 		c.chains[0].setMembers("a", "b", "c")
 		c.tell("a")
-		for range 3 { // A library that comes back on the same connection must be made to leave it.
+		for range 10 {
 			time.Sleep(time.Millisecond)
-			client.send("SET b 2", "GET b", "SET f 1").want("-MOVED 3300 a:7000", "-MOVED 3300 a:7000", "+OK")
+			client.send("SET b 2", "GET b", "SET f 1").want("+OK", "$1 2", "+OK")
 		}
-		client.want("EOF")
-		c.connect("a").send("CLUSTER SLOTS", "GET b", "SET b 3").want("*2...", "$-1", "+OK")
 	})
 }
 
@@ -74,9 +73,7 @@ func TestAMovedWatchDoomsOnlyATransactionOfItsSlot(t *testing.T) {
 			client.send("WATCH b").want(moved)
 			c.chains[0].setMembers("a", "b", "c")
 			c.tell("a", "b", "c")
-			client.send("MULTI", "INCR b", "EXEC").want("+OK")
-			client.reply()
-			client.reply()
+			client.send("MULTI", "INCR b", "EXEC").want("+OK", "+QUEUED", "*-1")
 		})
 		c.connect("b").send("GET b").want("$-1")
 	})

@@ -104,7 +104,7 @@ func TestANodeWithNoMapGoesByItsFoldersFormat(t *testing.T) {
 	}
 }
 
-func TestASlotStaysMovedOnItsConnection(t *testing.T) {
+func TestASlotStaysMovedUntilItIsThisNodesAgain(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		const moved = "-MOVED 3300 b:7000"
 		client := c.connect("a").send("CLUSTER SLOTS").want("*2...")
@@ -118,8 +118,7 @@ func TestASlotStaysMovedOnItsConnection(t *testing.T) {
 		c.connect("a").send("GET b").want("$-1")
 		c.chains[0].setMembers("a", "b", "c")
 		c.tell("a")
-		client.send("SET b 4").want("-MOVED 3300 a:7000")
-		c.connect("a").send("SET b 4", "GET b").want("+OK", "$1 4")
+		client.send("SET b 4", "GET b").want("+OK", "$1 4")
 	})
 }
 

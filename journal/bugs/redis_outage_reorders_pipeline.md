@@ -22,4 +22,4 @@ Script: `redis_outage_reorders_pipeline`. **Fixed.**
 - **Cost of that.** A busy connection may get TRYAGAIN on one slot for up to a second after its chain has recovered, and for as long as it keeps sending a write there that is refused.
   A link's notes have a new bit, which [earlier releases ignore](redis_old_head_reorders_pipeline.md).
 - **Fix.** A refusal now starts with `UNAVAILABLE`, which no library sends again by itself, and `MOVED` stays for its connection. The guesses are gone ([why](../refusals.md)).
-- **Test.** `TestNoLibrarySendsARefusedCommandAgain` in `test`, and `TestARefusalHasNoEffectAndIsForgotten` in `internal/server`, with `TestASlotStaysMovedOnItsConnection`.
+- **Test.** `TestNoLibrarySendsARefusedCommandAgain` in `test`, and `TestARefusalHasNoEffectAndIsForgotten` in `internal/server`, with `TestASlotStaysMovedUntilItIsThisNodesAgain`.

@@ -9,4 +9,4 @@ Script: `redis_read_passes_moved_write`. **Fixed.**
   A first try treated MOVED [as TRYAGAIN](redis_read_passes_refused_write.md), and the script still failed, since a long pipeline has short pauses.
 - **Cost.** A connection that never pauses may get MOVED for that slot's reads for five to ten seconds, as for its writes.
 - **Since then.** `MOVED` [stays for its connection](../refusals.md), with no limit in time.
-- **Test.** `TestASlotStaysMovedOnItsConnection` in `internal/server`.
+- **Test.** `TestASlotStaysMovedUntilItIsThisNodesAgain` in `internal/server`.

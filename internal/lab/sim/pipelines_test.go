@@ -20,6 +20,6 @@ func init() {
 		{"P4 MOVED stays", moved, "!m.Has(slot)", "true"},
 		{"P4 MOVED stays for a member's reads behind a write", moved, "!member || m.writes.has(slot)", "!member || write"},
 		{"P4 MOVED stays for a member's writes behind a read", moved, "m.Add(slot, write)\n\treturn !member", "m.Add(slot, false)\n\treturn !member"},
-		{"P4 MOVED stays for writes once the node is back", moved, "!member || m.writes.has(slot)", "!member || !write && m.writes.has(slot)"},
+		{"P4 MOVED ends at the head", moved, "if head {", "if false {"},
 	}...)
 }

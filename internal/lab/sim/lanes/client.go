@@ -41,6 +41,8 @@ type client struct {
 
 type pipeline struct {
 	commands []*command
+	// returned says that the slot left a node and came back to it amid the pipeline. P4 promises no order then.
+	returned bool
 }
 
 func (w *world) newClient(id uint64) *client {
@@ -65,7 +67,7 @@ func (c *client) begin() {
 }
 
 func (c *client) send(p *pipeline, commands []*command, to *node) {
-	conn, unanswered := c.conns[to], len(commands)
+	conn, unanswered, anyMoved := c.conns[to], len(commands), false
 	for _, command := range commands {
 		command.sent++
 		answer := func(outcome lane.Outcome, seen int) {
@@ -77,10 +79,9 @@ func (c *client) send(p *pipeline, commands []*command, to *node) {
 		}
 		c.w.post(&c.socket, func() {
 			c.w.trace("%v reaches %s", command, to.name)
+			p.returned = p.returned || anyMoved && to.knownHead == to
 			if conn.moves(command) {
-				if to.knownHead == to { // A MOVED to the same node leads to a new connection.
-					c.conns[to] = c.w.newConn(to, false)
-				}
+				anyMoved = true
 				answer(lane.Refusal(moved{to.knownHead}), 0)
 			} else {
 				conn.submit(command, false, answer)
@@ -93,7 +94,7 @@ func (c *client) send(p *pipeline, commands []*command, to *node) {
 func (c *conn) moves(command *command) bool {
 	const slot = 0
 	head, member := c.node.knownHead == c.node, c.node.member
-	if c.moved.Stays(slot, command.write, head || member) {
+	if c.moved.Stays(slot, command.write, head, member) {
 		return true
 	} else if head || member && !command.write || !c.w.oneIn(10) {
 		return false
@@ -133,7 +134,7 @@ func (c *client) check() error {
 				return fmt.Errorf("%v %w", command, err)
 			}
 			for _, earlier := range p.commands[:i] {
-				if c.passes(command, earlier) {
+				if !p.returned && c.passes(command, earlier) {
 					return fmt.Errorf("%v took effect before %v", command, earlier)
 				}
 			}
