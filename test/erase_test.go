@@ -250,7 +250,7 @@ func TestACopyBringsAlongWhatAPurgeCovered(t *testing.T) {
 	must(t, err)
 	must(t, first.Stop())
 	awaitRemoval(t, c, first)
-	_, err = store.Commit(ctx, client.NewTxnWithID("name").Set("{p:1}:name", secret))
+	_, err = store.Commit(ctx, client.NewTxnWithID("name").Set("{p:1}:name", secret).Set("{p:1}:save", strings.Repeat(secret, 100)))
 	must(t, err)
 	_, err = store.EraseTag(ctx, "{p:1}")
 	must(t, err)
@@ -264,9 +264,51 @@ func TestACopyBringsAlongWhatAPurgeCovered(t *testing.T) {
 		must(t, away.Start())
 		await(t, c, "the node is a member again", func(s *control.Status) bool { return slices.Contains(s.Chains[0].Members, away.Name) })
 	}
-	if paths := filesWith(filepath.Join(first.Dir, "data", "log"), secret); len(paths) > 0 {
+	must(t, first.Stop())
+	inFeed := func(path string) bool { return strings.HasPrefix(path, filepath.Join(first.Dir, "data", "feed")) }
+	if paths := slices.DeleteFunc(filesWith(first.Dir, secret), inFeed); len(paths) > 0 {
 		t.Errorf("the erased data is in %v", paths)
 	}
+}
+
+// stayingPurchase is in a slot that a split leaves with its source.
+const stayingPurchase = "TXN {b} order 2 INCR {b}"
+
+//ci:long
+func TestABackupJustAfterASplitHasItsRequestIDsButNoErasedPlayer(t *testing.T) {
+	t.Parallel()
+	const secret, erased, other = "Ada Lovelace of Ockham", "{a}", "{d}" // Both move, and the erased player's rows are dropped last.
+	config := cluster.Config{Managers: 1, Nodes: 2, Settings: view.Settings{Chains: 1, Replicas: 1},
+		Prepare: func(p *cluster.Process) {
+			if p.Role == cluster.Node {
+				p.Argv = append(p.Argv, "--copy-rate=2MiB")
+			}
+		}}
+	c := clustertest.Start(t, config)
+	store, conn := dial(t, c), plain(t, c)
+	for i := range 40 {
+		pairs := []any{}
+		for j := range 1000 {
+			pairs = append(pairs, fmt.Sprintf("%s:%d:%0200d", other, i, j), "x")
+		}
+		eventually(t, func(ctx context.Context) error { return conn.MSet(ctx, pairs...).Err() })
+	}
+	_, err := store.Commit(clustertest.Context(t), client.NewTxn().Set(erased, secret))
+	must(t, err)
+	awaitAnswer(t, conn, "[1]", stayingPurchase)
+	picket(t, c, "settings", "--chains=2")
+	await(t, c, "the new chain has its slots", func(s *control.Status) bool { return len(s.Chains) == 2 })
+	_, err = store.EraseTag(clustertest.Context(t), erased)
+	must(t, err)
+	backup := t.TempDir()
+	picket(t, c, "backup", backup)
+	if paths := filesWith(backup, secret); len(paths) > 0 {
+		t.Errorf("the erased data is in %v", paths)
+	}
+
+	fresh := clustertest.Start(t, config)
+	picket(t, fresh, "restore", backup)
+	awaitAnswer(t, plain(t, fresh), "[1]", stayingPurchase)
 }
 
 //ci:long
@@ -286,6 +328,7 @@ func TestABackupOfASplitThatNoManagerEndsLacksAnErasedPlayer(t *testing.T) {
 	}
 	_, err := store.Commit(clustertest.Context(t), client.NewTxn().Set(erased, secret))
 	must(t, err)
+	awaitAnswer(t, plain(t, c), "[1]", stayingPurchase)
 	picket(t, c, "settings", "--chains=2")
 	await(t, c, "the copy has begun", func(s *control.Status) bool { return len(s.Chains) == 2 || len(s.Moves) > 0 && s.Moves[0].Done > 0 })
 	for _, manager := range c.Managers()[1:] {
@@ -309,6 +352,7 @@ func TestABackupOfASplitThatNoManagerEndsLacksAnErasedPlayer(t *testing.T) {
 
 	fresh := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 2, Settings: view.Settings{Chains: 1, Replicas: 2}})
 	picket(t, fresh, "restore", backup)
+	awaitAnswer(t, plain(t, fresh), "[1]", stayingPurchase)
 	if keys, err := dial(t, fresh).EraseTag(clustertest.Context(t), other); keys != 12 || err != nil {
 		t.Errorf("the restored cluster has %d of the other player's keys: %v", keys, err)
 	}

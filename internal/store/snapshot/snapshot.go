@@ -68,8 +68,15 @@ func NewWriter(w io.Writer, h Header) (*Writer, error) {
 	return s, s.Chunk(binary.BigEndian.AppendUint64(disk.AppendPosition(b, h.Position), uint64(h.Estimate)))
 }
 
-// Chunk writes the next fields. There must be some.
+// Chunk writes the next fields. With none it writes nothing, since an empty chunk ends the snapshot.
 func (s *Writer) Chunk(puts kv.Batch) error {
+	if len(puts) == 0 {
+		return nil
+	}
+	return s.write(puts)
+}
+
+func (s *Writer) write(puts kv.Batch) error {
 	s.buf = append(binary.BigEndian.AppendUint32(s.buf[:0], uint32(len(puts))), puts...)
 	s.crc = crc32.Update(s.crc, castagnoli, s.buf)
 	s.buf = binary.BigEndian.AppendUint32(s.buf, s.crc)
@@ -78,7 +85,7 @@ func (s *Writer) Chunk(puts kv.Batch) error {
 }
 
 // Finish writes the end.
-func (s *Writer) Finish() error { return s.Chunk(nil) }
+func (s *Writer) Finish() error { return s.write(nil) }
 
 // Reader reads one snapshot, and no byte past its end.
 type Reader struct {
