@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -68,9 +69,9 @@ func (e *Engine) forgetFilledRecords() {
 // setLostRecords takes the same records with some added, or with some removed.
 func (e *Engine) setLostRecords(records []LostRecord) {
 	var err error
-	switch len(records) {
-	case len(e.lostRecords):
-	case 0:
+	switch {
+	case len(records) == len(e.lostRecords):
+	case len(records) == 0 || e.opts.Format() < format.Ten: // After a rollback nothing would remove the keys' names.
 		err = disk.Remove(e.opts.FS, e.lostRecordsPath())
 	default:
 		err = disk.WriteTwice(e.opts.FS, e.lostRecordsPath(), records)
