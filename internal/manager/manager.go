@@ -190,7 +190,10 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 	parts.Go(func() { m.timers.watchLeader(alive) })
 	parts.Go(func() { m.followStances(alive) })
 	parts.Go(func() { m.awaitBriefing(alive) })
-	parts.Go(func() { m.awaitVouching(alive, stamp) })
+	parts.Go(func() {
+		m.awaitVouching(alive, stamp)
+		m.watchAnchor(alive, stamp)
+	})
 
 	select {
 	case <-ctx.Done():

@@ -16,31 +16,38 @@ import (
 // earlier time. So a manager is unsure, and releases no bar, unless its folder has stayed in place since it was last sure.
 // If several run on other files than their own, the leader also holds views back.
 
+// folderRecord is what a sure manager leaves for its next process.
+type folderRecord struct {
+	origin.Stamp
+	// Touched says that the anchor changed while the manager ran. The files are its own, but the next process is unsure of them.
+	Touched bool `json:"touched,omitempty"`
+}
+
 // vouchForFolder makes the manager sure at once if the folder is as its last sure process left it.
 // It returns the folder's stamp, which is zero if there is none.
 func (m *manager) vouchForFolder() origin.Stamp {
-	stamp, err := stampFolder(m.Dir)
-	var last *origin.Stamp
+	stamp, err := stampFolder(m.Dir, origin.Of)
+	var last *folderRecord
 	if err == nil {
-		last, err = origin.Recall[origin.Stamp](m.Dir)
+		last, err = origin.Recall[folderRecord](m.Dir)
 	}
 	if err == nil && last == nil && m.folder.isNew() {
-		last = new(origin.Stamp)
+		last = new(folderRecord)
 		err = origin.Keep(m.Dir, last) // It must not pass for its own once it has caught up from a copy.
 	}
 	if err != nil {
 		m.Logger.Warn("cannot tell whether this folder has stayed in place", "error", err)
 	}
-	m.arbiter.Unsure.Store(last == nil || *last != stamp)
+	m.arbiter.Unsure.Store(last == nil || *last != folderRecord{Stamp: stamp})
 	m.noteReplicator.setFiles(filesOf(last, stamp))
 	return stamp
 }
 
-func filesOf(last *origin.Stamp, now origin.Stamp) control.Files {
+func filesOf(last *folderRecord, now origin.Stamp) control.Files {
 	switch {
-	case last == nil || now.SameFiles(*last):
+	case last == nil || now.SameFiles(last.Stamp):
 		return control.OwnFiles
-	case *last == origin.Stamp{}:
+	case last.Stamp == origin.Stamp{}:
 		return control.NewFiles
 	}
 	return control.CopiedFiles
@@ -52,8 +59,8 @@ func (f *folder) isNew() bool {
 }
 
 // stampFolder includes the log, since a restore may replace only the files that have changed.
-func stampFolder(dir string) (origin.Stamp, error) {
-	stamp, err := origin.Of(dir)
+func stampFolder(dir string, of func(string) (origin.Stamp, error)) (origin.Stamp, error) {
+	stamp, err := of(dir)
 	if err != nil {
 		return origin.Stamp{}, err
 	}
@@ -87,6 +94,20 @@ func (m *manager) awaitVouching(ctx context.Context, stamp origin.Stamp) {
 	}
 	m.arbiter.Unsure.Store(false)
 	m.noteReplicator.setFiles(control.OwnFiles)
+}
+
+// watchAnchor keeps a sure manager's record up to date. A chown or a hard link changes the anchor just as a copy does.
+func (m *manager) watchAnchor(ctx context.Context, recorded origin.Stamp) {
+	for wait.Sleep(ctx, time.Second) && !m.arbiter.Unsure.Load() {
+		stamp, err := stampFolder(m.Dir, origin.Again)
+		if err != nil || stamp == recorded || stamp.File != recorded.File {
+			continue
+		}
+		recorded = stamp
+		if err := origin.Keep(m.Dir, folderRecord{Stamp: stamp, Touched: true}); err != nil {
+			m.Logger.Warn("cannot store that this folder is no copy", "error", err)
+		}
+	}
 }
 
 func (m *manager) leaderVouches(ctx context.Context) bool {

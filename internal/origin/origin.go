@@ -38,8 +38,13 @@ func (s Stamp) SameFiles(earlier Stamp) bool {
 func (s Stamp) mountAlone() string { return s.Mount[:strings.LastIndex(s.Mount, " ")+1] }
 
 // Of returns the stamp of a folder, which the caller has locked.
-func Of(dir string) (Stamp, error) {
-	anchor, err := os.OpenFile(filepath.Join(dir, anchorFile), os.O_RDONLY|os.O_CREATE, 0o600)
+func Of(dir string) (Stamp, error) { return of(dir, os.O_CREATE) }
+
+// Again is Of for a folder that has been stamped before. It creates nothing.
+func Again(dir string) (Stamp, error) { return of(dir, 0) }
+
+func of(dir string, flags int) (Stamp, error) {
+	anchor, err := os.OpenFile(filepath.Join(dir, anchorFile), os.O_RDONLY|flags, 0o600)
 	if err != nil {
 		return Stamp{}, err
 	}
