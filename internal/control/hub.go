@@ -198,7 +198,8 @@ func (h *Hub) Heard() []Heard {
 
 // Connected counts the nodes that have a stream open. Each keeps one to every manager, leading or not.
 // A leader leaves out those whose reports do not arrive, since a stream opens even on a link that loses all large packets.
-// It still does once it follows, or the lead would go round and round.
+// It still does once it follows, or the lead would go round and round. But the links may have mended since,
+// so a follower leaves out at most half of its nodes, or one, and a leader that has lost most of them gives way to it.
 func (h *Hub) Connected() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -210,6 +211,9 @@ func (h *Hub) Connected() int {
 		if since, owes := h.owesReport[name]; !owes || time.Since(since) < reportWithin {
 			count++
 		}
+	}
+	if streams := len(h.subscribers); h.term == 0 {
+		return max(count, streams-max(streams/2, 1))
 	}
 	return count
 }

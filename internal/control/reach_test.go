@@ -41,3 +41,23 @@ func TestALeaderCountsOnlyNodesWhoseReportsArrive(t *testing.T) {
 		expectAfterRedials(0, 1, "a leader that has had one")
 	})
 }
+
+func TestAFollowerThatMissedAllReportsOutdoesALeaderWithAMinority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := NewHub(HubOptions{OnReport: func() {}})
+		hub.Lead(1)
+		for _, name := range []string{"n1", "n2", "n3", "n4", "n5"} {
+			sub := &subscriber{due: wait.NewSignal()}
+			sub.Node.Name = name
+			if ok, err := hub.tryAdmit(sub, time.Now()); !ok {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(reportWithin)
+		leading := hub.Connected()
+		hub.Lead(0)
+		if following := hub.Connected(); leading != 0 || following != 3 {
+			t.Errorf("it counts %d nodes as the leader, and then %d", leading, following)
+		}
+	})
+}
