@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
@@ -95,6 +97,33 @@ func TestTwoTitlesShareACluster(t *testing.T) {
 	}
 	picket(t, c, "verify")
 	expectBusiest(t, c, "t2", stores["t2"])
+}
+
+func TestTheRawFeedHidesReceiptsFromAUserWhoMayNotReadThem(t *testing.T) {
+	t.Parallel()
+	config := threeNodes(1)
+	config.TLS = true
+	c := clustertest.Start(t, config)
+	addTenants(t, c, map[string]string{"shop": "~* +@all", "clerk": "%R~* +picket|feed +@connection"})
+	as := func(user string) *redis.Client {
+		conn := redis.NewClient(&redis.Options{Addr: c.NodeAddrs()[0], TLSConfig: c.Access().TLS, Username: user, Password: c.Access().Password})
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	// Only the reply, and so only the receipt, has the two halves together.
+	awaitAnswer(t, as("shop"), "[OK adalovelace]", "TXN {p} id 3 SET {p} ada 4 EVAL return(redis.call('GET',KEYS[1])..'lovelace') 1 {p}")
+	for user, want := range map[string]bool{"shop": true, "clerk": false} {
+		conn, page := as(user), ""
+		eventually(t, func(ctx context.Context) error {
+			if page = fmt.Sprint(conn.Do(ctx, "PICKET", "FEED", 0, "OLDEST", "RAW").Result()); !strings.Contains(page, "{p}") {
+				return fmt.Errorf("%s has yet to see the write in %q", user, page)
+			}
+			return nil
+		})
+		if strings.Contains(page, "adalovelace") != want {
+			t.Errorf("%s got %q", user, page)
+		}
+	}
 }
 
 // expectBusiest has one client pull a large value, which `picket top` must then name.
