@@ -24,7 +24,7 @@ type exportCommand struct {
 
 func (c *exportCommand) Help() string {
 	return "It needs no cluster. Transfers that were under way at the cut are finished, so that totals are exact. " +
-		"One chain at a time is put together in TMPDIR, unencrypted. 'picket import' reads the lines."
+		"One chain at a time is put together in TMPDIR, encrypted with a key that is only in memory. 'picket import' reads the lines."
 }
 
 func (c *exportCommand) Run(ctx context.Context) (err error) {
