@@ -12,5 +12,6 @@ Scripts: `apps_safe_pipelines_reordered`. **Open.**
 - **Cause.** By reading: in the libraries; the server keeps its order on each connection. They send reads to a replica beside the
   writes. Presumably (not traced), ioredis knows no key of `TXN`, so it picks any node, and its automatic pipelines go by the
   first argument, which for FCALL is no key. I see no fix in the server: the table is what is false.
-- **Fix.** None has been tried yet.
+- **Tried.** Refusing commands anywhere but at the head fails healthy clients. Redirecting them mends only a pipeline whose read comes
+  last, and none of ioredis's ([measurements](../scattering-clients.md)).
 - **Test.** `test/known/apps_safe_pipelines_reordered.py`, which is expected to fail.

@@ -8,4 +8,5 @@ Script: `redis_ioredis_retries_scattered`. **Fixed** for refusals. The rest is *
 - **Tried.** MOVED for every misrouted command of ioredis, so that all come to the head. They come in the order of those replies, and one run of two still had 31 wrong reads.
   The head sees the same bytes from a caller who sent them in that order. Only an error that ioredis does not send elsewhere would help, and that would not be TRYAGAIN.
 - **Fix.** A refusal now starts with `UNAVAILABLE`, which no library sends again by itself ([why](../refusals.md)). When a node dies, ioredis still scatters the commands that it had sent there, with no error from any node.
+- **Also tried.** `UNAVAILABLE` for its misrouted commands left no wrong read. But with no fault it failed 39% of requests around a split, and all those of a client without cluster mode ([measurements](../scattering-clients.md)).
 - **Test.** `TestNoLibrarySendsARefusedCommandAgain` in `test`. `test/known/redis_ioredis_retries_scattered.py` now kills a node, and shows what is left. A run may miss it.
