@@ -104,6 +104,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 
 - [client-pipeline](client-pipeline.md): running one connection's requests side by side, and answering in order
 - [refusals](refusals.md): a refusal that no library resends, and a slot's order as a pure state machine
+- [scattering-clients](scattering-clients.md): four attempts at ordering commands that a library sends to several nodes
 - [blocking-reads](blocking-reads.md): XREAD BLOCK as ordinary reads that hints wake
 - [functions](functions.md): where libraries are kept, the lease on them, and what a call costs
 - [scripts](scripts.md): running Lua at the head, and metering an interpreter that counts nothing
