@@ -432,8 +432,9 @@ func (l *loss) hasOnlyTheArchive(ctx context.Context, other view.ChainID) bool {
 }
 
 func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {
+	files, _, _ := strings.Cut(at.Backup, ownSlots)
 	same := func(name string) bool {
-		return strings.TrimSuffix(at.Backup, ownSlots) == name || at.Backup == strings.Replace(name, chunking, "", 1)
+		return files == name || at.Backup == strings.Replace(name, chunking, "", 1)
 	}
 	return same(l.source.ID()) || same(l.source.nameAfterLoss(l.archived[other]))
 }
@@ -576,6 +577,9 @@ func (l *loss) lacksSlots() (bool, error) {
 	for _, move := range l.cluster.status.Load().Moves {
 		switch {
 		case !move.Ordered: // It has touched neither chain, and waits until both are whole.
+		case lacks && move.From == l.chain && l.cluster.isLost(move.To):
+			// Only a chain's word ends a move (S7), so the source comes back with all its slots and then cancels it.
+			return true, l.miss(fmt.Errorf("chain %d is lost too, and may have served slots %d-%d", move.To, move.Slots[0], move.Slots[1]), l.reachOf(move.To))
 		case lacks && (move.To == l.chain || move.From == l.chain):
 			return false, fmt.Errorf("slots %d-%d were moving from chain %d to chain %d; restore the other chain if that is lost too, "+
 				"and run this again once `picket status` shows no such move", move.Slots[0], move.Slots[1], move.From, move.To)

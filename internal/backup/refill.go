@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -14,8 +15,12 @@ import (
 // ownSlots ends the name of a restore by ownChunks. One that began with other chunks has another name, and so starts over.
 const ownSlots = "/own"
 
-// seal returns the name under which the lost chain is sealed.
+// seal returns the name under which the lost chain is sealed. A gathering's chunks depend on the chain's slots,
+// which change between two runs if a move's target comes back with some of them.
 func (l *loss) seal() string {
+	if l.gathered != nil {
+		return fmt.Sprintf("%s%s %v", l.source.nameOfLost(), ownSlots, l.slots())
+	}
 	if l.getsOwnChunks() {
 		return l.source.nameOfLost() + ownSlots
 	}

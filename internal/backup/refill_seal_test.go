@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -14,5 +15,17 @@ func TestTheFirstSplitChangesALostChainsSealWithItsChunks(t *testing.T) {
 	l.cluster.settings.FirstChains = 2
 	if after := l.seal(); after == before || l.source.cutOfLoss(before) == "" {
 		t.Errorf("a restore that began as %q would not start over as %q", before, after)
+	}
+}
+
+func TestAGatheringStartsOverIfTheChainsSlotsHaveChanged(t *testing.T) {
+	l := &loss{source: &source{Manifest: new(Manifest)}, gathered: new(gathering), now: view.Layout{{Range: view.EvenSlots(0, 2)}}, archived: make([]view.Position, 1)}
+	before := l.seal()
+	l.now[0].Range = view.EvenSlots(0, 4)
+	if after := l.seal(); after == before || l.source.cutOfLoss(before) == "" {
+		t.Errorf("a restore that began as %q would not start over as %q", before, after)
+	}
+	if !l.isFromThisArchive(0, kv.Restoration{Backup: before}) {
+		t.Errorf("another chain's restore would take %q for another backup's", before)
 	}
 }

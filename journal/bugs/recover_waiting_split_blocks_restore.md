@@ -8,4 +8,4 @@ Scripts: `recover_waiting_split_blocks_restore`. **Fixed.**
 - **Fix.** It passes over a move that is not ordered. Giving up the waiting split would have done too, but loses the operator's `--at` whenever a chain merely seems lost.
 - **Test.** `TestASplitThatWaitsForALostChainDoesNotBlockItsRestore` in `test`.
 - **Cost.** None.
-- **What is left.** If both chains of an ordered split are lost, nothing ends it. The source then needs a backup that has its slots in its own files.
+- **See also** [the loss of both chains of an ordered move](cargo_two_lost_in_merge_never_restore.md).
