@@ -5,7 +5,7 @@
 In each, the bad history has a copied folder and the good one has none, and the file system knows that.
 
 **The choice.** Each folder has an empty file, `anchor`, and `origin.json` records what the system last said of it. No format is needed: the last release ignores both files and the new JSON fields,
-and behaves as it did. A folder with no record, as after the upgrade, is no copy to a node, and unsure to a manager.
+and behaves as it did. A folder with no record, as after the upgrade, is no copy to a node, but [is one to a manager](bugs/tenth_copies_from_before_upgrade_fork.md).
 
 | Evidence | Changes with | Used by |
 |---|---|---|

@@ -26,6 +26,15 @@ func TestManagersOnRestoredFoldersLetNoMajorityGoOn(t *testing.T) {
 	expectNoTakeoverAfter(t, 2, replaceWithCopy)
 }
 
+// The release of format 9 kept no record of its folder.
+func TestManagersOnCopiesWithNoRecordLetNoMajorityGoOn(t *testing.T) {
+	t.Parallel()
+	expectNoTakeoverAfter(t, 2, func(t *testing.T, m *cluster.Process) {
+		replaceWithCopy(t, m)
+		must(t, os.RemoveAll(filepath.Join(m.Dir, "origin.json")))
+	})
+}
+
 // rsync leaves the files that have not changed alone.
 func TestManagersWhoseLogsWerePutBackLetNoLoneMemberTakeOver(t *testing.T) {
 	t.Parallel()

@@ -3,7 +3,6 @@ package test
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/origin"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -191,7 +191,11 @@ func TestNeitherOfTwoHistoriesTakesWrites(t *testing.T) {
 	}
 	rollBack()
 	for _, m := range f.Managers() { // Like snapshots of devices, the folders then do not show as copies, and M11 lets the fork happen.
-		must(t, os.RemoveAll(filepath.Join(m.Dir, "origin.json")))
+		anchor, err := origin.Of(m.Dir)
+		must(t, err)
+		log, err := origin.OfFile(filepath.Join(m.Dir, "raft.db"))
+		must(t, err)
+		must(t, origin.Keep(m.Dir, origin.Stamp{File: anchor.File + " " + log, Mount: "an earlier boot"}))
 	}
 	startEach(t, append(f.Managers(), f.first[0])...)
 	picket(t, f.Cluster, "node", "lost", f.first[1].Name, f.first[2].Name)

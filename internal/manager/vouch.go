@@ -38,14 +38,18 @@ func (m *manager) vouchForFolder() origin.Stamp {
 	if err != nil {
 		m.Logger.Warn("cannot tell whether this folder has stayed in place", "error", err)
 	}
+	if err == nil || last != nil {
+		m.noteReplicator.setFiles(filesOf(last, stamp))
+	}
 	m.arbiter.Unsure.Store(last == nil || *last != folderRecord{Stamp: stamp})
-	m.noteReplicator.setFiles(filesOf(last, stamp))
 	return stamp
 }
 
 func filesOf(last *folderRecord, now origin.Stamp) control.Files {
 	switch {
-	case last == nil || now.SameFiles(last.Stamp):
+	case last == nil: // The release of format 9 kept no record, so nothing tells its folder from a copy.
+		return control.CopiedFiles
+	case now.SameFiles(last.Stamp):
 		return control.OwnFiles
 	case last.Stamp == origin.Stamp{}:
 		return control.NewFiles
