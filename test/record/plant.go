@@ -66,9 +66,9 @@ func plant(ops []*Op) []*Op {
 				o.Reply = R{K: '+', S: "DONE"}
 				return ops
 			}
-		case "moves", "payee", "early", "late":
+		case "moves", "payee", "early", "late", "later":
 			// In every page alike: no move is told; one payee gets nothing; one expiry is a second early; one delivery follows its end.
-			target := ""
+			target, delay := "", map[string]int64{"late": 500, "later": 2500}[*tamper]
 			for _, o := range ops {
 				if o.Kind != "feed" || o.Reply.K != '*' {
 					continue
@@ -81,8 +81,8 @@ func plant(ops []*Op) []*Op {
 					if *tamper == "payee" && len(r) > 0 && r[0].A[1].S == "PAID 1" && cmp.Or(target, e.A[0].S) == e.A[0].S {
 						target, e.A[3].A = e.A[0].S, nil
 					}
-					if *tamper == "late" && len(r) > 0 && r[0].A[1].S == "DELIVERED" && cmp.Or(target, e.A[0].S) == e.A[0].S {
-						target, e.A[1].S = e.A[0].S, itoa(atoi(e.A[1].S)+500)
+					if delay > 0 && len(r) > 0 && r[0].A[1].S == "DELIVERED" && cmp.Or(target, e.A[0].S) == e.A[0].S {
+						target, e.A[1].S = e.A[0].S, itoa(atoi(e.A[1].S)+delay)
 					}
 					if *tamper == "early" && len(r) == 0 && len(c) == 1 && c[0].A[0].S == "DEL" && strings.HasSuffix(c[0].A[1].S, "}t") && cmp.Or(target, e.A[0].S) == e.A[0].S {
 						target, e.A[1].S = e.A[0].S, itoa(atoi(e.A[1].S)-1000)
