@@ -78,8 +78,13 @@ func TestAClaimThatAFailoverHasDelayedWaitsForARefund(t *testing.T) {
 func TestQueuedClaimsWaitForARefundTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		outcomes := slices.DeleteFunc(claimHeldUnit(t, maxAside+10*window, time.Hour), func(outcome string) bool {
-			return !strings.Contains(outcome, "may yet be refunded")
+			return outcome == "+PENDING"
 		})
+		for _, outcome := range outcomes {
+			if !strings.Contains(outcome, "may yet be refunded") {
+				t.Fatalf("a claim is %q", outcome)
+			}
+		}
 		if len(outcomes) < 10*window {
 			t.Fatalf("only %d claims have ended", len(outcomes))
 		}
