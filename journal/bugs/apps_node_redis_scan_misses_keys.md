@@ -19,4 +19,5 @@ Scripts: `apps_node_redis_scan_misses_keys`. **Fixed.**
 - **What is left** (by reading). A client that hides its name. A last master that can reach no manager and has an older map than
   the client. A former head that is removed from the cluster during the tour. At the last master, a reconnect, or
   two scans of one connection that stand at the same cursor and have skipped different chains, or over 64 scans at once.
-- **Test.** `TestNodeRedisIsToldOfAChainThatPassesToAMasterItHasLeft` in `internal/server`.
+- **Test.** `TestNodeRedisIsToldOfAChainThatPassesToAMasterItHasLeft` in `internal/server`, and
+  `TestNodeRedisToursEveryKeyOrFailsWhenAMasterStops` in `test`, with the real library.

@@ -12,6 +12,7 @@ Scripts: `callers_k13_pipeline_passes_moved`. **Open.**
 - **Tried, and undone.** A `MOVED` stayed for the life of its connection. A node that headed the slot again named itself, on which
   go-redis opens a new connection. For other libraries, the third such batch ended the old one. The script held. But on a healthy
   cluster, [writes were applied twice and calls failed](relay_head_returns_breaks_go_redis.md), which is worse and takes less.
+  Nor did it keep the order for go-redis: a tester saw 12 of 12 pipelines reordered, since it sends on to both nodes at once.
 - **Not chosen** (reasoned). No timer can tell a stalled pipeline from a new request. One `UNAVAILABLE` lets the next command
   pass. Closing at once has go-redis repeat the writes of its pipeline that were applied. Naming the first target again bounces for ever.
 - **Left to try.** Give `MOVED` only at a node that is stopping, since no head comes back to that. Stock clients would then keep
