@@ -8,7 +8,7 @@ What comes: once the spools have no room, the spooler bars every new reply of ov
 import contextlib, threading, time
 from lib import CONTROL, Cluster, encode, now, run, say
 from spool_lib import disk, reader
-from strain_lib import Probe, background, peak_memory, wire
+from strain_lib import Probe, background, peak_memory
 
 
 def story():
@@ -43,7 +43,7 @@ def story():
         for thread in threads:
             thread.join()
         say(peak_memory(c, "n1"), "MiB;", c.log("n1").count("cut off a client"), "clients were cut off; problems:", c.problems()[:200])
-        return probe.longest > 1.5 and f"an MGET of 1.5 MB waited {probe.longest:.1f} s"
+        return probe.longest > 1.5 and f"an MGET of 12 MB waited {probe.longest:.1f} s"
 
 
 run(story)
