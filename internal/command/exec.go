@@ -174,7 +174,8 @@ func (t *transaction) run(x *execution, p Protocol, out []byte) []byte {
 		default:
 			out = x.spill(x.runCall(q.call, p, out))
 		}
-		if !isLimit(x.err) {
+		// An EXEC that only reads has nothing to undo, and a part of its reply may have been sent.
+		if !isLimit(x.err) || !t.write && (x.err == errGathersTooMuch || x.err == errLCSTooLarge) {
 			x.err = nil
 		}
 		if t.write {

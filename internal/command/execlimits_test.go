@@ -28,3 +28,16 @@ func TestAnExecOverALimitOfSizeOrDepthAppliesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestASizeLimitDoesNotTearTheReplyOfAnExecThatOnlyReads(t *testing.T) {
+	d := newDB(t)
+	d.do("SET", "{t}save", strings.Repeat("x", 500_000))
+	var k keepsSeen
+	if err := k.Parse(toArgs(execOf(nil, strings.Fields("MGET {t}save {t}save {t}save"), strings.Fields("LCS {t}save {t}save"))...)); err != nil {
+		t.Fatal(err)
+	}
+	k.SpillTo(&k)
+	if end := k.Read(d.state, nil, RESP2, nil); k.Torn() || !strings.Contains(string(end), errLCSTooLarge.Error()) {
+		t.Errorf("torn is %v, and the reply ends in %q", k.Torn(), end)
+	}
+}
