@@ -6,7 +6,7 @@ TAGERASE erases the player, and only then `picket backup` begins. --control cuts
 """
 import os, time
 from lib import CONTROL, Cluster, run, say, until
-from recover_lib import brief, files_with, insist, status, tag_in
+from recover_lib import brief, files_with, status, tag_in
 
 
 def story():
