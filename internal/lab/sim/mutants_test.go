@@ -111,6 +111,7 @@ var edits = []edit{
 	{"W6 refuse forgotten IDs", "command/txn.go", "if expired(x.state, t.receiptKey) {", "if false {"},
 	{"W6 limit the horizon's speed", "duty/horizon.go", "2*elapsed", "1e6*elapsed"},
 	{"W6 the horizon never falls", "duty/horizon.go", "step > 0", "step != 0"},
+	{"W6 the horizon never falls", "command/horizon.go", "rises := to.After(horizon)", "rises := !to.Equal(horizon)"},
 	{"W9 note each entry", "chain/longwrite.go", "r.watches.Note(e)", ""},
 	{"W9 a head starts with no watches", "chain/write.go", "r.watches = new(kv.Watches)", "if r.watches == nil {\nr.watches = new(kv.Watches)\n}"},
 	{"W9 abort what cannot be vouched for", "kv/watches.go", "listed && changed <= since", "!listed || changed <= since"},
