@@ -167,3 +167,54 @@ writes during a move, which the source now filters as it applies them; and an ex
 - **The feed.** A copy's source whose feed is merely shorter may spread that. A backup's reads of the feed have no pace. Each piece of a copied feed syncs under the feed's lock; repairs were not timed.
 - **Links.** A saturated network commits nothing, since a batch has 3 s however well it flows. If every link loses large packets, chains fall to one member (seen once).
 - **Scripts.** 15 of 9,600 whole powers differ from Valkey's, and nobody has found out which is right.
+
+## After `7d0ed973`
+
+### Format 10
+
+It holds a restore's refusal of old IDs for each range of slots, the release of a payee's share, the second list of a table's keys, and the sums of damaged keys.
+`07516e4a`'s restore is refused there. Its backup, archive and verify were run at that level, and work. Its export and feed were only read.
+The script `rolling_paid_order_gets_err` waits for the mark of format 9, and so gives no verdict now. A copy that waits for 10 held, and `TestNoMishapMakesAPaidOrderLookUnpaid` goes from 8 to both.
+
+### Testers
+
+Eight new testers found 36 bugs, of which one was a known bug that had wrongly been called fixed. Fixes had caused at least 18.
+
+| Part | Found | Caused by fixes | The worst |
+|---|--:|--:|---|
+| The core (`hour_`) | 5 | 3 | A blocked hand-over of the lead stopped all failovers |
+| Import and restores (`cargo_`) | 8 | 3 | After a takeover in Redis, the import deleted the only copy of wallets |
+| Clients, and [the record](independent-record.md) (`audit_`) | 4 | 1 | New readers of the feed fell off after a split |
+| Damage and erasing (`rust_`) | 3 | 2 | A backup just after a split lost request IDs, and passed its check |
+| Pipelines and transfers (`relay_`) | 7 | 5 | go-redis applied writes twice on a healthy cluster |
+| Format 10 and managers (`tenth_`) | 3 | 1 | A `chown` of the managers' folders stopped failovers |
+| Budgets (`spool_`) | 5 | 3, and probably a fourth | A node passed its bound on memory |
+| Import again (`depot_`) | 1 | 0 | A dropped slot's keys were deleted |
+
+**One fix was undone.** To keep a `MOVED` for a connection's life [was worse than its bug](bugs/callers_k13_pipeline_passes_moved.md), and did not even end it.
+It had passed the simulator and its script, neither of which used a real library.
+
+**No new tester has tried** the mends of the last five rows' finds, which are the commits from `2de53e09` on. Of `8fa7e869`, only the old scripts were run again. Function calls' waits and expiry after long writes were mostly only read.
+
+### What the fixes cost
+
+By the same command as above. No request failed, and every ledger was correct.
+
+| Build | Operations for each CPU second | Median | Seconds that its cores waited for the host |
+|---|---|---|---|
+| `07516e4a` | 57,301, 61,695, 59,419 | 59,419 | 0.5, 0.3, 0.5 |
+| `23d986c5` | 52,598, 59,919, 53,016 | 53,016 | 4.5, 0.3, 8.6 |
+
+That is 11% less, and 3% in the one pair in which neither waited for the host. Two runs of the release and one of the fixes missed the latency limits.
+Not timed: repairs, sales, slow readers, and the larger lists of keys under heavy saves.
+
+### Leads that nobody has tried
+
+- **Restores.** A second restore may list a whole sale as undone once a deadline has passed. The rehearsal ignores refunds within the chain. An upgrade amid an old restore. A move's target that returns amid one.
+  Three tests of restores timed out once, with no manager answering, while nine ran on three cores beside builds. They passed on other cores, and the cause was not shown.
+- **Import.** `CONFIG RESETSTAT` may make a sound reshard look unsound. On Valkey 9, any past atomic migration turns the guard of moved slots off.
+- **Copies.** One that fills its feed from other members opens a connection for each block. `wouldReplayErased` looks only at its own chain.
+- **Folders.** Mount IDs that are used again, before Linux 6.8. A `chown` of a stopped manager's folder still makes it a copy. A restarted empty twin forgets that it began empty.
+- **Clocks.** In a model, lifetimes came 3 to 9 s short after creep with one machine down.
+- **Clients.** A `WATCH` and its `EXEC` that reach different nodes. At a planned stop, valkey-glide raised 29 errors, and go-redis failed three transactions between two releases; neither was compared with the release.
+- **Waits.** A call that gets its library late can still wait for its own chain. Expiry still lags if many thousands of keys fall due during each long write. Neither has a script.

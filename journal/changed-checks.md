@@ -271,3 +271,16 @@ The other changes after that commit:
 | The drills' recorder keeps its ops [in blocks](bugs/drill_record_stops_its_clients.md) | As strict, by reading. As before, a claim can miss ops if one is recorded over a second after it ended |
 | `TestPackingKeepsEveryField` takes arbiters with two empty lists for none. It failed when it drew those | As strict: it does so for members already |
 | `FuzzScripts` and `TestARecordThatGrewUnreadIsReadWholeAndThenBecomesRows` | Put back to 10 rounds and 200 KiB. They had been cut to 4 and 70 without a word, and pass at the full size. Nobody else read this |
+
+After `7d0ed973`, each by someone who had not written it, and by reading unless it says otherwise:
+
+| Check | Verdict |
+|---|---|
+| The drill `moment` [keeps nodes reporting while it stages](bugs/drill_moment_misses_its_staging.md) | As strict |
+| `picket-lab scale` has its earlier probes, victims and limit again, and demands every removal | Stricter. Nodes still run under `nice`, which stands in for the managers' own machines |
+| `TestNeitherOfTwoHistoriesTakesWrites` stages its fork with folders that do not show as copies | The same assertions. Nobody else has read its last form, which writes `origin.json` where it had deleted that |
+| The known bugs' scripts of damage, of the managers' fork and of their roll back stage only what is left | The same verdicts. The mended cases of damage have only tests in one process |
+| `TestQueuedClaimsWaitForARefundTogether`, which had required its bug | Found weaker. It now checks every outcome, as that tester asked |
+| The record's checker allows 2 s between chains' times in runs with wrong clocks | **Less strict, and wider than needed.** It covers the whole of such a run. A delay beyond it is planted, and caught |
+| The new test of memory | **Too weak.** It was run with the spooler off, and passed. Its wait for closed clients to go was also raised from two minutes to ten |
+| Mended bugs' scripts left `test/known`, where no verdict failed anything | **Several Go tests cover less:** those of slow readers, of three bugs of the feed, and of go-redis at a planned stop use no real processes |
