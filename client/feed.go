@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"github.com/redis/rueidis"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallow-arcade/picket/internal/view"
 	"github.com/tallow-arcade/picket/internal/wait"
@@ -65,25 +63,16 @@ type Change struct {
 }
 
 // Cursors returns a place in each chain's feed, indexed by chain. from is [Oldest] or [Newest].
+// Newest cursors fit together even if slots move meanwhile, so that Follow leaves no gap in a key's changes.
 func (c *Client) Cursors(ctx context.Context, from Cursor) ([]Cursor, error) {
 	chains, err := c.countChains(ctx)
 	if err != nil {
 		return nil, err
 	}
-	cursors := slices.Repeat([]Cursor{from}, chains)
 	if from == Oldest { // A real cursor for that would fall off before it could be used.
-		return cursors, nil
+		return slices.Repeat([]Cursor{from}, chains), nil
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxOpenPages)
-	for chain, key := range keysByChain(len(cursors)) {
-		group.Go(func() error {
-			page, err := c.page(ctx, math.MaxInt, read, key, chain, from, "COUNT", "0")
-			cursors[chain] = page.Cursor
-			return err
-		})
-	}
-	return cursors, group.Wait()
+	return c.takeCursors(ctx, from, chains)
 }
 
 // countChains may give too few while no manager answers. The pages then tell of the rest.
@@ -165,7 +154,7 @@ type follower struct {
 	open, troubled chan struct{}
 	pages          chan routedPage
 	passed         sync.Map // by chain, the Cursor up to which its changes have been handled
-	lookouts       sync.Map // by chain, its *lookout
+	lookouts       sync.Map // by search, its *lookout
 }
 
 func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cursor) error {
@@ -202,7 +191,9 @@ func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cur
 		case err != nil:
 			return err
 		case page.early:
-			if waited := f.await(ctx, chain, held); waited {
+			if waited, err := f.await(ctx, cmp.Or(page.key, key), chain, cmp.Or(pinned, page.oldest, cursor), held); err != nil {
+				return err
+			} else if waited {
 				pinned = cmp.Or(pinned, page.oldest)
 			}
 			awaited, rest = held, 0

@@ -18,6 +18,10 @@ import (
 // A page names the entry of another chain that must come before it. That is not enough once ageing or a restore has
 // taken either entry. Such a page instead waits until no hand-over of an earlier epoch is still to be handled (F6).
 // The earliest of those waits for nothing, so chains never wait for each other.
+//
+// A held page ages, so it must not wait for the recent moves of other chains, whose epochs may well be low. It passes
+// over a release whose target has the acquire still ahead. That target's reader will wait for it, and if the slots came
+// on to the page's chain, then a later release on their way holds the page.
 
 // ahead is a reply to NEXTMOVE. The zero value is that of a node which is too old to know the option.
 type ahead struct {
@@ -28,7 +32,9 @@ type ahead struct {
 	asked time.Time
 
 	unrelated chainSet // no slot can have come from these
-	reach     int64    // no change ahead is of a higher slot
+	reach     int64    // the last slot that goes OUT or comes IN
+	past      Cursor   // just after that hand-over
+	other     int      // the chain that those slots go to, or come from
 }
 
 // chainSet has a bit for each chain, lowest first.
@@ -42,13 +48,20 @@ type lookout struct {
 	ahead
 }
 
+// search names a lookout. It begins at the chain's reader, or else past one of its hand-overs.
+type search struct {
+	chain int
+	past  Cursor
+}
+
 // hold is what a page waits for. The zero value is nothing.
 type hold struct {
+	chain  int // the page's own
 	after  entryRef
 	epoch  view.Epoch // 0 if only after is known
 	chains int        // if not 0, it waits for all of so many, and not only for that of after
 	except chainSet
-	slot   int64 // chains whose changes are all below this one hold nothing up
+	slot   int64 // hand-overs of slots below this one hold nothing up
 }
 
 func positionOf(cursor Cursor) (at view.Position) {
@@ -93,7 +106,8 @@ func (f *follower) holdOf(ctx context.Context, page *routedPage, cursor Cursor) 
 	if h.chains == 0 && h.after == (entryRef{}) {
 		return hold{}, nil
 	}
-	next, err := f.nextMove(ctx, page.key, page.Chain, cursor, time.Now(), 0)
+	h.chain = page.Chain
+	next, err := f.nextMove(ctx, page.key, search{chain: page.Chain}, cursor, time.Now(), 0)
 	switch {
 	case err != nil || next.what == "":
 		return hold{after: h.after}, err
@@ -106,7 +120,11 @@ func (f *follower) holdOf(ctx context.Context, page *routedPage, cursor Cursor) 
 }
 
 // await returns once a chain's hold has ended, or ctx has. It reports whether any chain kept it waiting.
-func (f *follower) await(ctx context.Context, chain int, h hold) (waited bool) {
+//
+// It fails if the held page, which is at a cursor, leaves the feed. Two chains that wait for each other's searches would otherwise never say so.
+func (f *follower) await(ctx context.Context, key string, chain int, at Cursor, h hold) (waited bool, _ error) {
+	const firstLook, rarestLooks = time.Second, 30 * time.Second
+	look := firstLook
 	since, other, end := time.Now(), 0, h.chains
 	if h.chains == 0 {
 		other, end = h.after.chain, h.after.chain+1
@@ -114,12 +132,18 @@ func (f *follower) await(ctx context.Context, chain int, h hold) (waited bool) {
 	for rest := minPoll; other < end && ctx.Err() == nil; {
 		if other == chain || h.except.has(other) || f.isClear(ctx, other, h, since) {
 			other++
-		} else {
-			wait.Sleep(ctx, rest)
-			rest, waited = min(2*rest, maxPoll), true
+			continue
 		}
+		if time.Since(since) >= look {
+			if _, err := f.page(ctx, 1, troubledRead, key, chain, at, "COUNT", "1"); errors.Is(err, ErrFellOff) {
+				return true, err
+			}
+			look = time.Since(since) + min(look, rarestLooks)
+		}
+		wait.Sleep(ctx, rest)
+		rest, waited = min(2*rest, maxPoll), true
 	}
-	return waited
+	return waited, nil
 }
 
 // isClear reports whether a chain has nothing left that must come before a page which has been held since then.
@@ -127,20 +151,41 @@ func (f *follower) isClear(ctx context.Context, chain int, h hold, since time.Ti
 	if h.epoch == 0 {
 		return chain != h.after.chain || f.hasPassed(h.after)
 	}
-	next, err := f.nextMove(ctx, strconv.Itoa(rand.Int()), chain, f.cursorOf(chain), since, h.epoch)
+	next, err := f.findMove(ctx, chain, since, h.epoch, func(move ahead) bool {
+		return move.what == "OUT" && move.reach >= h.slot && (move.other == h.chain || !f.isAwaited(ctx, chain, move))
+	})
 	switch {
 	case err != nil: // That chain's own reader reports it, if it lasts.
 		return false
 	case next.what == "":
 		return chain != h.after.chain || f.hasPassed(h.after)
 	}
-	return next.what == "NONE" || next.reach < h.slot || next.epoch > h.epoch || next.epoch == h.epoch && next.what == "IN"
+	return next.what == "NONE" || next.epoch > h.epoch
+}
+
+// isAwaited reports whether the target of a chain's OUT is known to have the IN ahead of its reader.
+func (f *follower) isAwaited(ctx context.Context, chain int, out ahead) bool {
+	arrives := func(move ahead) bool {
+		return move.whole || move.what == "IN" && move.epoch == out.epoch && move.other == chain
+	}
+	next, err := f.findMove(ctx, out.other, time.Now(), out.epoch, arrives)
+	return err == nil && arrives(next)
+}
+
+// findMove returns the first hand-over ahead of a chain's reader that is wanted, or else what follows those up to the epoch.
+func (f *follower) findMove(ctx context.Context, chain int, since time.Time, epoch view.Epoch, wanted func(ahead) bool) (ahead, error) {
+	key := strconv.Itoa(rand.Int())
+	next, err := f.nextMove(ctx, key, search{chain: chain}, f.cursorOf(chain), since, epoch)
+	for err == nil && next.past != "" && next.epoch <= epoch && !wanted(next) {
+		next, err = f.nextMove(ctx, key, search{chain, next.past}, next.past, since, epoch)
+	}
+	return next, err
 }
 
 // nextMove finds the first hand-over after a cursor. An earlier NONE stands if it is from since or later,
 // or if the chain had by then reached the given epoch, which may be 0 for none.
-func (f *follower) nextMove(ctx context.Context, key string, chain int, cursor Cursor, since time.Time, epoch view.Epoch) (ahead, error) {
-	stored, _ := f.lookouts.LoadOrStore(chain, new(lookout))
+func (f *follower) nextMove(ctx context.Context, key string, s search, cursor Cursor, since time.Time, epoch view.Epoch) (ahead, error) {
+	stored, _ := f.lookouts.LoadOrStore(s, new(lookout))
 	l := stored.(*lookout)
 	l.Lock()
 	defer l.Unlock()
@@ -155,7 +200,7 @@ func (f *follower) nextMove(ctx context.Context, key string, chain int, cursor C
 	}
 	for {
 		var err error
-		if l.ahead, err = f.askAhead(ctx, key, chain, cursor); l.what != "MORE" {
+		if l.ahead, err = f.askAhead(ctx, key, s.chain, cursor); l.what != "MORE" {
 			return l.ahead, err
 		}
 		cursor = l.at
@@ -178,9 +223,10 @@ func (f *follower) askAhead(ctx context.Context, key string, chain int, cursor C
 	if len(parts) != 4 && len(parts) != 5 {
 		return ahead{}, p.err
 	}
-	next := ahead{Cursor(p.text(parts[0])), p.text(parts[1]), view.Epoch(p.number(parts[2])), p.number(parts[3]) == 1, asked, "", view.SlotCount}
-	if len(parts) > 4 && next.what == "OUT" {
-		next.reach = p.number(parts[4])
+	next := ahead{Cursor(p.text(parts[0])), p.text(parts[1]), view.Epoch(p.number(parts[2])), p.number(parts[3]) == 1, asked, "", 0, "", 0}
+	if len(parts) > 4 && (next.what == "OUT" || next.what == "IN") {
+		move := p.array(parts[4], 3)
+		next.reach, next.past, next.other = p.number(move[0]), Cursor(p.text(move[1])), int(p.number(move[2]))
 	} else if len(parts) > 4 {
 		next.unrelated = chainSet(p.text(parts[4]))
 	}

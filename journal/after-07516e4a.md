@@ -166,7 +166,7 @@ writes during a move, which the source now filters as it applies them; and an ex
 - **Restores.** Different chains lost one after another. A sale whose home slot was gained after the cut. The old release's feed beside the new notes of sales.
 - **The feed.** A copy's source whose feed is merely shorter may spread that. A backup's reads of the feed have no pace. Each piece of a copied feed syncs under the feed's lock; repairs were not timed.
 - **Links.** A saturated network commits nothing, since a batch has 3 s however well it flows. If every link loses large packets, chains fall to one member (seen once).
-- **Scripts.** 15 of 9,600 whole powers differ from Valkey's, and nobody has found out which is right.
+- **Scripts.** 15 of 9,600 whole powers differ from Valkey's. [Picket's were later found right](bugs/scripts_powers_differ.md).
 
 ## After `7d0ed973`
 
@@ -212,9 +212,116 @@ Not timed: repairs, sales, slow readers, and the larger lists of keys under heav
 
 - **Restores.** A second restore may list a whole sale as undone once a deadline has passed. The rehearsal ignores refunds within the chain. An upgrade amid an old restore. A move's target that returns amid one.
   Three tests of restores timed out once, with no manager answering, while nine ran on three cores beside builds. They passed on other cores, and the cause was not shown.
-- **Import.** `CONFIG RESETSTAT` may make a sound reshard look unsound. On Valkey 9, any past atomic migration turns the guard of moved slots off.
+- **Import.** `CONFIG RESETSTAT` may make a sound reshard look unsound. On Valkey 9, any past atomic migration turns the guard of moved slots off. Both counts have since [been dropped](bugs/depot_one_migration_hides_dropped_slot.md).
 - **Copies.** One that fills its feed from other members opens a connection for each block. `wouldReplayErased` looks only at its own chain.
 - **Folders.** Mount IDs that are used again, before Linux 6.8. A `chown` of a stopped manager's folder still makes it a copy. A restarted empty twin forgets that it began empty.
 - **Clocks.** In a model, lifetimes came 3 to 9 s short after creep with one machine down.
 - **Clients.** A `WATCH` and its `EXEC` that reach different nodes. At a planned stop, valkey-glide raised 29 errors, and go-redis failed three transactions between two releases; neither was compared with the release.
 - **Waits.** A call that gets its library late can still wait for its own chain. Expiry still lags if many thousands of keys fall due during each long write. Neither has a script.
+
+## After `e1856781`
+
+### Testers
+
+Sixteen new testers found 71 bugs. Fixes had caused 30 of them.
+
+| Part | Found | Caused by fixes | The worst |
+|---|--:|--:|---|
+| Managers' folders, above all (`keel_`, `cairn_`, `latch_`, `hasp_`) | 15 | 5 | Old folders forked a chain in six ways |
+| Lost chains' restores (`wharf_`, `anvil_`, `rivet_`) | 10 | 4 | A returning target's writes were dropped in silence |
+| Import and backups (`sieve_`, `weir_`, `sluice_`) | 20 | 7 | A failover amid a reshard deleted 3,330 wallets |
+| Clients (`quill_`, `bobbin_`, `tape_`) | 12 | 5 | valkey-glide's `WATCH` loses updates |
+| Scripts and heavy requests (`lathe_`, `plumb_`) | 8 | 6 | Forwarded patches failed with no fault |
+| Expiry, the feed and scans (`tide_`) | 6 | 3 | New readers fell off the feed after merges |
+
+**Five fixes were undone,** each because its own bug was worse, or broke what `07516e4a` does:
+[erased players in a backup](bugs/sieve_archive_stops_at_hand_over.md), [go-redis at a stop](bugs/bobbin_stop_fails_plain_go_redis.md), [the feed after a roll-back](bugs/cairn_broken_start_ends_feed_early.md),
+[patches of saves](bugs/plumb_forwarded_patches_fail.md) and [fields that run out](bugs/sluice_spent_field_is_safe_to_switch.md).
+Three regressions stay, since undoing their causes would lose data or order: [the import's refusals](bugs/sluice_plain_import_refuses_clean_heir.md),
+[a large forfeited outbox](bugs/rivet_forgetting_too_large.md) and [new readers of the feed](bugs/tide_new_reader_falls_off_while_growing.md).
+
+**Three places did not settle.** Each tester of the import's proof of a Redis Cluster, of managers' folders and of fast IDs found another case.
+All three infer a history from traces that were not made for it: Redis's counters, a file's identity, a row's name. Expect more there.
+
+**Promise 4 is narrower.** A key whose expiry is due counts as dirty, so [an outage refuses its read](bugs/audit_no_expiry_in_outage.md), where it gave a wrong answer.
+
+Every fix was tried by a new tester. The last four, from `a0de3831` to `9a4fc98c`, had under twenty minutes between them, and are later than [the record](independent-record-of-9a9ed2db.md).
+
+### The scripts that first showed the release's bugs
+
+All 307 were run once on each of two commits, without `--control`. They are the testers' own, and not in the project.
+
+| Commit | Hold | Broken | No verdict |
+|---|--:|---|---|
+| `e1856781` | 299 | The three below, `studio_board_too_large_to_rename`, `strain_many_callers_copy_library` and `strain_k26_one_user_holds_up_all` | The two below |
+| `9a9ed2db` | 302 | `movein_k14_safe_beside_idle_writer`, `callers_k13_pipeline_passes_moved` and `strain_patches_of_saves_fail_writes`, all known issues | `movein_second_redis_deletes_the_first` and `rolling_paid_order_gets_err`, which [are wrong](changed-checks.md) or [wait for format 9](#format-10) |
+
+### What the fixes cost
+
+By the same command as above, five runs each. No request failed, and every ledger was correct. Later commits do not touch the path of a read or write.
+
+| Build | Operations for each CPU second | Median | Seconds that its cores waited for the host |
+|---|---|---|---|
+| `07516e4a` | 44,975, 53,442, 49,174, 47,880, 60,396 | 49,174 | 140, 1.5, 139, 135, 22 |
+| `9a9ed2db` | 49,760, 49,648, 52,001, 61,781, 51,377 | 51,377 | 3.9, 3.3, 0.8, 0.2, 79 |
+
+The host was busy, and more so under the release, so the medians show no gain. The ranges overlap. In the one pair in which neither waited long, the fixes gave 7% less.
+With the earlier sets, that puts their cost between nothing and about a tenth. Four runs of the release and three of the fixes missed the latency limits.
+Not timed: forwarding, transfers with UUIDv7s, and scripts.
+
+`picket-lab scale --nodes 200 --chains 4096`, with its restored checks, passed three runs of three at `1ffc8ce8`, on 32 cores. It was not run with 1,000 nodes.
+[Growth](bugs/growth_at_half_the_highest_rate_fails_requests.md) failed no request in three runs, and nor did the release.
+
+### Leads that nobody has tried
+
+- **Restores.** If `--erase` ends a sale, payees in the buyer's chain go unpaid and unlisted. A forfeited sale can leave its further payee unpaid. A blind spot can outlast the restore that was to end it.
+  Two frozen nodes held all of an archive's recent changes up for 5 s each. Each was seen on real processes, and has no script.
+- **Expiry.** Six reads showed a key up to 8.4 s late after a paused member resumed. After an outage with 20,000 due keys, a refused key was shown again for 0.5 s.
+- **The feed.** One reader had not ended after 60 s under uneven retentions; `findMove` may search on from a cursor that has aged out.
+- **Budgets.** 64 `TAGEXPORT`s past 1.5 million foreign names held another tenant's large read up for 8 s, where it had been 1.2. `FUNCTION LOAD` got `INDOUBT` under heavy patches.
+- **Folders.** A node's copy from before the upgrade passes for the original. Five managers, and real remounts.
+- **From before `07516e4a`,** and never reproduced: failures on crowded cores, a slow node that holds chains up, the time to resume after a power cut of 96 machines, and a repair that fills a node.
+
+## After `a864a0e2`
+
+CI failed on that commit in one job of 562, the moment drill. [The cause](bugs/lead_marker_stops_feed.md) was a view that the planner had issued just as an outage began.
+That had met two faults of the product, both now fixed, and [a wrong assumption of the drill](bugs/moment_planner_moves_as_outage_begins.md).
+
+### Testers
+
+| Part | Found | Caused by these fixes | The worst |
+|---|--:|--:|---|
+| The core (`gauge_`) | 2 | | Two swaps are both refused |
+| Clients (`coral_`) | 5 | | Newest cursors left a silent gap |
+| The operator's tools (`winch_`) | 4 | | An archive lacked a chain, and a resumed restore skipped rows |
+| Fixes of forwarded reads and the feed (`marlin_`, `petrel_`, `umber_`) | 5 | 2 | A reader gets changes backwards |
+| Fixes of the import, backups and restores (`otter_`, `thorn_`, `vesper_`) | 13 | 3 | A follower deleted evicted wallets |
+| Fixes of folders, transfers and backups (`sable_`, `yarrow_`) | 5 | 1 | A damaged record forked a chain |
+
+Of the last part's three regressions, the import's refusals and the large outbox are fixed, and new readers' `FELLOFF` is narrowed.
+Two new ones stay, since their causes mended worse bugs: [newest cursors](bugs/petrel_newest_cursors_wait_out_reshape.md) and [a nearly full Redis](bugs/vesper_full_source_ends_proof_needlessly.md).
+**The import's proof, managers' folders and backups that are carried on did not settle:** each of three testers in turn found another case, mostly on a path of errors that dropped what had been seen.
+
+The core's tester recorded 4,158,655 requests in 14 runs of `test/record`, and 9,141,028 in 19 runs with a checker of their own, under faults, splits and merges.
+They showed no lost write, stale read or ID applied twice. That was on `a864a0e2`, so before these fixes. A tester of forwarded reads checked 1.5 million under faults afterwards.
+
+Of the 307 scripts that first showed the release's bugs, 302 hold at `2b68791e`, without `--control`. The three broken ones and the two with no verdict are those of the table above.
+
+### What the fixes cost
+
+By the same command, five runs each, on a quiet host. No request failed, and every ledger was correct. Later commits do not touch the path of a read or write.
+
+| Build | Operations for each CPU second | Median |
+|---|---|---|
+| `07516e4a` | 53,917, 59,890, 61,397, 57,949, 64,569 | 59,890 |
+| `039114c8` | 56,907, 58,211, 55,911, 62,177, 61,632 | 58,211 |
+
+That is 3% less, within the release's range. Two runs of the fixes missed the limit on writes' latency, in seconds in which a bare sync took up to 48 ms; no run of the release did.
+
+### Leads that nobody has tried
+
+- **No majority.** A read that is pipelined behind a doomed write is refused at a node that is no member. Forwarded waits add up beside a silent head. Backups still wait for a marker in doubt.
+- **The feed.** A held reader ignores `BADCURSOR`. `--feed-size` may remove a freeze while earlier blocks linger. A reader of `e1856781` cannot parse these nodes' replies after a split.
+- **Import.** A look stops at a master that is dead or disputed, and so misses the others' evictions.
+- **Backups.** One that begins within 0.4 s of a merge that is called off can hold a player who has just been erased. That was seen on real processes, and has no script.
+- **Transfers.** A head of `07516e4a` still delivers forfeited transfers. A new head may start a transfer's 15 s again.

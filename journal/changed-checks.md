@@ -278,9 +278,49 @@ After `7d0ed973`, each by someone who had not written it, and by reading unless 
 |---|---|
 | The drill `moment` [keeps nodes reporting while it stages](bugs/drill_moment_misses_its_staging.md) | As strict |
 | `picket-lab scale` has its earlier probes, victims and limit again, and demands every removal | Stricter. Nodes still run under `nice`, which stands in for the managers' own machines |
-| `TestNeitherOfTwoHistoriesTakesWrites` stages its fork with folders that do not show as copies | The same assertions. Nobody else has read its last form, which writes `origin.json` where it had deleted that |
+| `TestNeitherOfTwoHistoriesTakesWrites` stages its fork with folders that do not show as copies | As strict, in its last form too, which writes `origin.json` where it had deleted that |
 | The known bugs' scripts of damage, of the managers' fork and of their roll back stage only what is left | The same verdicts. The mended cases of damage have only tests in one process |
 | `TestQueuedClaimsWaitForARefundTogether`, which had required its bug | Found weaker. It now checks every outcome, as that tester asked |
 | The record's checker allows 2 s between chains' times in runs with wrong clocks | **Less strict, and wider than needed.** It covers the whole of such a run. A delay beyond it is planted, and caught |
 | The new test of memory | **Too weak.** It was run with the spooler off, and passed. Its wait for closed clients to go was also raised from two minutes to ten |
 | Mended bugs' scripts left `test/known`, where no verdict failed anything | **Several Go tests cover less:** those of slow readers, of three bugs of the feed, and of go-redis at a planned stop use no real processes |
+| The mutant `W6` breaks both of the horizon's guards, since either alone now holds; the mutants' seeds; the simulator's `relapse.go` and `manager.go`; `test/ci`; `restoreAWaitingSale` | As strict |
+| The import's test of moved slots | Stricter |
+| `test/lost_move_test.go` | **It would have missed a lost key** |
+| `TestNodeRedisToursEveryKeyOrFailsWhenAMasterStops`, for a script | As strict for its bug: its steps failed `07516e4a` in five runs of five. The script's kill, merge and valkey-glide have no test with a real library, and any error passes |
+
+After `e1856781`, each by a tester who had not written it, and by reading unless it says otherwise:
+
+| Check | Verdict |
+|---|---|
+| `test/memory_test.go` | Stricter: the plain program, the true limit, and two minutes again. Its new test fails with the spooler off. These loads no longer run under the race detector |
+| `test/lost_move_test.go`; the 4,096 waiting claims; the test of an `EXEC`'s limits; the tests of fast IDs, of overdue reads and of a call's wait | Stricter |
+| `internal/chain/testdata/expiry` and the simulator's `glance`, which meet the refusal of overdue reads | As strict. The simulator takes an outage from the replica itself, so it cannot see a member that fails to notice one |
+| The drills' clerk, and four tests of `server`, take `EXECABORT` after a failed `WATCH` | As strict. The clerk does so only after its own `WATCH` has failed |
+| Four tests of the import expect a refusal and `--same-source`, or no longer write amid a move | As strict on loss, and **weaker on availability,** as the import now is |
+| `TestASlotsMoveThatWasTakenBackHidesNoKey`; the table of doubted slots | As strict or stricter. The first was seen to fail with its guard broken, but no longer tests a resumed scan |
+| `TestABacklogOfLowerSlotsHoldsNoPage`, `gate_test.go`, the couriers' fake replica, the helper of `returning_target_test.go` | As strict. Only their set-up changed |
+| A tester's script of a lost merge asserted that the source's restore succeeds, which is now refused | A copy that follows the refusal is as strict, and was run. `TestALostMergeIsNotCalledOffIfTheArchiveHasItsEnd` is weaker: its write is in a cut |
+| Mended bugs' scripts left `test/known` | **Several Go tests cover less,** as they use no real processes: those of the silent reply, of many callers, of deleted members, of fast IDs, of `OUTCOME` after a restore, of a new reader of the feed, and of abandoned folders |
+
+### Older checks that stay looser
+
+Nothing was done about these after `07516e4a`. The tables above have each one's account.
+
+- `TestDisksThatDifferFourfoldFillTogether` does not go by `df`, and `TestGrowthCopiesLittleMoreThanTheNewNodesHold` allows 1.25 for 1.15.
+- The simulator gives leases without pairs a fifth of the seeds, and plays couriers' long waits less.
+- The `regions` drill times writes of its own, and the cause of one failure of `greedy` was never shown.
+
+### The test of runaway scripts
+
+[It timed the race detector, and is now two tests](bugs/runaway_scripts_test_times_the_detector.md). Second readers found them **not quite as strict;** that file has what they would miss.
+
+## After `a864a0e2`
+
+| Check | Change | Second reader |
+|---|---|---|
+| The moment drill | [Stages an outage again](bugs/moment_planner_moves_as_outage_begins.md) if the planner evened chains out as it began | Accepted; that file has what it newly excuses |
+| The tests of runaway scripts | [Have the old limits again](bugs/runaway_scripts_test_times_the_detector.md), less the time that the head waited for a core | As strict on quiet cores, and not on busy ones |
+| `TestAnOpenSlotThatAReadMeetsBreaksTheProof` | Gone with its function. Two long tests on real Redis take its place | Stricter; they caught three of three mutants |
+| `TestM11AFullDiskNeitherEndsNorRenewsTheDoubtOfAnAbandonedFolder` | Vouches by the manager's own path | As strict |
+| `test/known/otter_second_reset_hides_move.py` | Sends traffic after the reset, to show what the narrowing leaves | None; it is expected to fail |

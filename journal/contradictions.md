@@ -11,7 +11,7 @@ A tester read the documents against each other. The code was mended wherever the
 | 5 | A sale could end in part | [Code](restore-evidence.md) |
 | 6 | Clean reads can stop for a whole outage of the managers | Words. Promise 4 names its conditions, and the other cases are further failures. A member that cannot rule out a takeover must refuse |
 | 7 | The feed's default start gave a key's changes out of order | [Code](bugs/callers_item7_feed_oldest_out_of_order.md) |
-| 8 | After a chain's restore, a UUIDv7 from a fast clock could run again | **[Open](bugs/tools_fast_id_pays_twice.md).** It was reproduced |
+| 8 | After a chain's restore, a UUIDv7 from a fast clock could run again | [Code](bugs/tools_fast_id_pays_twice.md), from format 10 |
 | 9 | A final refusal could be applied after the upgrade | Code. It is now an error for that attempt only |
 | 10 | Whole chains refused calls while the chain of slot 0 was down | **[Open](bugs/functions_need_first_chain.md)** |
 | 11 | "Load alone causes no error" | Words. A starved node cannot be told from a failed one. [Growth](bugs/growth_at_half_the_highest_rate_fails_requests.md) has its own file |

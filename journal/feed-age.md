@@ -68,8 +68,7 @@ On five real nodes, with a retention of 12 or 15 s.
 - **`picket purge` named too early a time** for a retention of under five hours (reasoned, then shown on a fake clock). A copy serves an entry until the log ends it, up to ten minutes late,
   and a copy of that copy keeps it for a retention. The time now has those ten minutes.
 
-**Left.** A node of `f1a3a4a` that is killed, and then started on this release, replays its log, and takes those entries for new. On a quiet chain that log may be weeks long.
-Nothing in a replayed entry says which release logged it. A stop by SIGTERM leaves nothing to replay.
+- **A node of `f1a3a4a` that was killed** took its replayed log for new: see [that bug](bugs/upgrade_after_crash_revives_feed.md).
 
 **What held**
 
@@ -84,6 +83,5 @@ A disk that was really full was not tried; the file that could not be replaced s
 ## Where an entry outlasts its retention
 
 - Each change of the chain's head can add five minutes, on a replica that has since restarted or copied the entry.
-- Entries that a release before format 9 has stored keep their ages, if it was stopped with SIGTERM. A replica that
-  copies them, or replays them after a crash, takes them for new. So does a quiet chain for those that have yet to
-  expire. All are gone one retention after the upgrade.
+- Entries that a release before format 9 has stored keep their ages. A replica that copies them takes them for new.
+  So does a quiet chain, or a replay after a crash, for those that have yet to expire. All are gone one retention after the upgrade.

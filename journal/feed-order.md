@@ -22,6 +22,11 @@ only after every release, since slots may have gone through it.
 **`OLDEST` slides.** The first version read a held page again from that word, and so [skipped what had aged meanwhile](bugs/brook_down_chain_holds_all_feeds.md).
 A page that has had to wait is now pinned to its position. One whose hold is clear at once is not, since a busy feed's start ages all the time.
 
+**Only releases whose acquire is gone.** Waiting for every low epoch [made new readers fall off](bugs/tide_new_reader_falls_off_after_shrinking.md), since a recent move may have one.
+Follow a slot from a chain that has an older change of it to the page's chain. The last acquire on that way is not ahead of the page. If an earlier one is ahead of its chain's reader,
+so is that chain's next release. So some release on the way is in a feed while its acquire is not, and the page waits for that one. Its reader gets there only by way of an acquire,
+which waits for its source, or of a first page, which waits like this one. Telling by slots cannot do this, since no chain knows which it once had. Epochs that rise across the cluster would, but only for moves to come.
+
 **A wrong guess.** To spare a scan of the whole feed, the search stops at the freeze of the chain's last move. The first version
 then said that nothing follows, though the release comes just after. The model test failed dozens of its seeds at once. The freeze
 now stands for its release.

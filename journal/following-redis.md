@@ -182,15 +182,16 @@ keys and were never asked. And `evicted_keys` answers only for the time since a 
 ancestor's too. Saving an eviction when it is seen misses those between two runs, and asking the ancestor misses one that is gone, so both are done. For one that is
 gone, trusting it would follow more crashes, but an operator who fails over from a full master then turns it off. So only `noeviction` speaks for it.
 
+**A second reversal.** No holder can answer for a moved slot, since a giver [drops what it has not sent](bugs/depot_one_migration_hides_dropped_slot.md) and counts nothing.
+So the keys of every moved slot are now proved, and a reshard under a writer does end in `--same-source`.
+That still guessed which slots had moved. Now [any move ends the proof for all](bugs/sieve_running_follower_deletes_dropped_slot.md), and each read asks.
+
 **Still open.**
 
 - [An idle writer that keeps its rights](bugs/movein_k14_safe_beside_idle_writer.md).
 - A copy that has left no trace: one started from the master's files, or a replica that came and went unseen before a restart that kept no backlog.
 - A cluster's replica that has taken over where neither a master nor the import can reach it.
-- Without scripts, a client's move of a field's deadline between the read and the TXN is lost.
-- A drained master that is shut down before the next look, or was the only one, needs `--same-source`. One that migrated some keys, and had its
-  other slots taken by force while it stayed up, passes for drained.
-- Between two looks, a slot that goes to a master which loses keys, if it then comes back or that master gives up all its slots.
+- A slot that loses its keys and comes back with no new epoch, before Redis 7; or between two looks, if every master that took part has since been replaced.
 - Between two looks, a policy that is changed from `noeviction` and back, with evictions and a reset. Or one that is changed from it by a master that evicts, is replaced, and is gone.
 - A reply's size is an estimate from 64 members. If it is far too low, Redis may still evict; the import then fails, and deletes nothing.
 - A plain import from another Picket does not notice writes during its run.

@@ -50,3 +50,5 @@ caught in run 5's record.
 ## Not run in this form
 
 TLS, `UPTIMES`, and the faults of `faults.py` that no run drew, such as `lasting`.
+
+[A later record](independent-record-of-9a9ed2db.md) has TLS and `UPTIMES`, and a verdict on each group of promises.

@@ -33,6 +33,7 @@ And a stream claimed 260 KiB by a guess from its request, whatever it kept.
 - **Room** is a quarter of what is free beyond the reserve, plus at most an eighth of the log's and feed's part of the reserve, and at most 8 GiB.
   The reserve includes that eighth, so a spool causes no `NOSPACE`. If the disk fills later, the largest spool is dropped.
 - While too much memory is pinned, no new stream opens [of a kind that is slow](bugs/spool_one_reader_bars_large_reads.md). Otherwise they could come faster than they are spooled.
+  Once one has waited for a second, those that have no room to spool are cut off at any age.
 - A nearly full store does not compact again while the last compaction's old tables are kept.
 - A spool's file has no name, and is sealed by AES-GCM with a key that is only in memory. A crash or a purge leaves nothing readable, and damage ends the reply
   instead of changing it. As before, a reply that began before an erasure is finished.

@@ -55,7 +55,7 @@ func TestClientsCannotTakeANodesMemory(t *testing.T) {
 			var slowest time.Duration
 			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
 				for _, node := range c.Nodes() {
-					expectPeakMemoryBelow(t, node, 1500<<20)
+					expectPeakMemoryBelow(t, node, withDetector(1500<<20))
 				}
 				began := time.Now()
 				must(t, polite.Incr(ctx, "small").Err())
@@ -67,10 +67,18 @@ func TestClientsCannotTakeANodesMemory(t *testing.T) {
 			eventually(t, func(ctx context.Context) error { return polite.Set(ctx, "large", mib, 0).Err() })
 			eventually(t, func(ctx context.Context) error { return polite.MGet(ctx, slices.Repeat([]string{"big"}, 20)...).Err() })
 			for _, node := range c.Nodes() {
-				t.Logf("%s peaked at %d MiB", node.Name, expectPeakMemoryBelow(t, node, 1500<<20)>>20)
+				t.Logf("%s peaked at %d MiB", node.Name, expectPeakMemoryBelow(t, node, withDetector(1500<<20))>>20)
 			}
 		})
 	}
+}
+
+// withDetector allows for the race detector, if it is built in. It keeps two bytes of its own for each of the program's.
+func withDetector(limit int) int {
+	if clustertest.RaceDetector() {
+		return 3 * limit
+	}
+	return limit
 }
 
 // expectPeakMemoryBelow returns the most memory that the process has had resident.
@@ -82,9 +90,6 @@ func expectPeakMemoryBelow(t *testing.T, p *cluster.Process, limit int) int {
 	var kib int
 	_, err = fmt.Sscan(rest, &kib)
 	must(t, err)
-	if clustertest.RaceDetector() {
-		limit *= 3 // The detector keeps two bytes of its own for each of the program's.
-	}
 	if kib<<10 > limit {
 		t.Fatalf("%s has taken %d MiB", p.Name, kib>>10)
 	}

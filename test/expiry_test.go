@@ -77,3 +77,32 @@ func TestExpiry(t *testing.T) {
 		}
 	}
 }
+
+// With min-replicas at 3 of 3, one dead node stops the chain's writes and not its reads.
+//
+//ci:long
+func TestAnOutageShowsNoKeyPastItsDeadline(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Nodes: 3, Settings: view.Settings{Chains: 1, Replicas: 3, MinReplicas: 3}})
+	r := direct(c, c.Nodes()[0])
+	defer r.Close()
+	eventually(t, func(ctx context.Context) error {
+		all := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.NodeAddrs()})
+		defer all.Close()
+		return errors.Join(all.Set(ctx, "pass", "gold", time.Hour).Err(), all.Set(ctx, "rental", "kart", 20*time.Second).Err())
+	})
+	c.Nodes()[1].Kill()
+	eventually(t, func(ctx context.Context) error {
+		if got, err := r.Get(ctx, "rental").Result(); err == nil || !strings.Contains(err.Error(), "a deadline has passed") {
+			return fmt.Errorf("the rental is %q, %v", got, err)
+		}
+		return r.Get(ctx, "pass").Err()
+	})
+	must(t, c.Nodes()[1].Start())
+	eventually(t, func(ctx context.Context) error {
+		if got, err := r.Get(ctx, "rental").Result(); err != redis.Nil {
+			return fmt.Errorf("after the outage the rental is %q, %v", got, err)
+		}
+		return nil
+	})
+}

@@ -58,6 +58,9 @@ func TestBothChainsOfAMergeAreRestoredFromAnEarlierLayout(t *testing.T) {
 		return !slices.ContainsFunc(s.Moves, func(m control.MoveStatus) bool { return m.Ordered })
 	})
 	expectRestored(move.To)
+	for p := range ledger.coins { // The ledger's check repeats the first coin, which would pay a lost one again.
+		expectOnEveryReplica(t, c, player(p), "1")
+	}
 	ledger.check()
 	await(t, c, "the merge is done", func(s *control.Status) bool { return len(s.Chains) == 1 && s.Reshaped() && s.Chains[0].Writable })
 	ledger.payEveryone()

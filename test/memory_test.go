@@ -94,6 +94,20 @@ func strains() (data strain, kinds []strain) {
 	}
 }
 
+// connectSlowReader returns a socket whose replies are read at 1 MB a second, until ctx ends.
+func connectSlowReader(ctx context.Context, t *testing.T, addr string, running *sync.WaitGroup) net.Conn {
+	socket := connect(t, addr).(*net.TCPConn)
+	must(t, socket.SetReadBuffer(64<<10))
+	must(t, socket.SetLinger(0))
+	context.AfterFunc(ctx, func() { socket.Close() })
+	running.Go(func() {
+		for wait.Sleep(ctx, 100*time.Millisecond) {
+			io.CopyN(io.Discard, socket, 100<<10)
+		}
+	})
+	return socket
+}
+
 // strainNode has so many clients of each kind repeat their requests, and read slowly, while the store's tables turn over.
 func strainNode(t *testing.T, addr string, clients int, kinds ...strain) {
 	ctx, stop := context.WithCancel(t.Context())
@@ -115,18 +129,10 @@ func strainNode(t *testing.T, addr string, clients int, kinds ...strain) {
 	const rounds = 20
 	for range rounds {
 		for _, wire := range slices.Repeat(wires, clients/rounds) {
-			socket := connect(t, addr).(*net.TCPConn)
-			must(t, socket.SetReadBuffer(64<<10))
-			must(t, socket.SetLinger(0))
-			context.AfterFunc(ctx, func() { socket.Close() })
+			socket := connectSlowReader(ctx, t, addr, &running)
 			running.Go(func() {
 				for range 8 {
 					socket.Write(wire)
-				}
-			})
-			running.Go(func() {
-				for wait.Sleep(ctx, 100*time.Millisecond) {
-					io.CopyN(io.Discard, socket, 100<<10)
 				}
 			})
 		}
@@ -136,7 +142,7 @@ func strainNode(t *testing.T, addr string, clients int, kinds ...strain) {
 
 // awaitFewClients keeps what is left of one kind of client from holding the next back. Its patience only catches a hang.
 func awaitFewClients(t *testing.T, client *redis.Client) {
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	for wait.Sleep(ctx, 20*time.Millisecond) {
 		info := client.InfoMap(ctx, "clients")
@@ -148,14 +154,53 @@ func awaitFewClients(t *testing.T, client *redis.Client) {
 	t.Fatal("the node still counts the clients that have gone")
 }
 
+// memoryLimit is what a node with a cache of 64 MiB may take.
+const memoryLimit = 64<<20 + 1<<30
+
+func startMeasuredNode(t *testing.T) (*cluster.Process, *redis.Client) {
+	c := clustertest.Launch(t, cluster.Config{Binary: clustertest.Plain(t), Managers: 1, Nodes: 1, Cache: "64MiB", Settings: view.Settings{Replicas: 1, Chains: 2}})
+	must(t, c.Init(clustertest.Context(t)))
+	must(t, c.WaitWritable(clustertest.Context(t)))
+	node := c.Nodes()[0]
+	client := redis.NewClient(&redis.Options{Addr: node.Addr, MaxRetries: -1, ReadTimeout: clustertest.Patience, Protocol: 2})
+	t.Cleanup(func() { client.Close() })
+	return node, client
+}
+
+// Each of these readers begins at another memtable, which its reply would keep for as long as it lasts.
+//
+//ci:long
+func TestSlowReadersOfManyMomentsTakeNoNodePastItsCacheAndAGigabyte(t *testing.T) {
+	t.Parallel()
+	const readers, writesPerMemtable = 20, 80
+	node, client := startMeasuredNode(t)
+	value := strings.Repeat("v", 900)
+	eventually(t, func(ctx context.Context) error {
+		return client.HSet(ctx, "catalog", numbered(nil, 1000, "%d", value)).Err()
+	})
+	read := strain{requests: slices.Concat([][]string{{"MULTI"}}, slices.Repeat([][]string{{"HGETALL", "catalog"}}, 80), [][]string{{"EXEC"}})}
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	for range readers {
+		socket := connectSlowReader(ctx, t, node.Addr, &running)
+		must(t, socket.SetDeadline(time.Time{}))
+		_, err := socket.Write(read.wire())
+		must(t, err)
+		for i := range writesPerMemtable {
+			saves := numbered(nil, 1000, fmt.Sprint("{p", i%20, "}%d"), value)
+			eventually(t, func(ctx context.Context) error { return client.MSet(ctx, saves).Err() })
+		}
+		expectPeakMemoryBelow(t, node, memoryLimit)
+	}
+	t.Logf("the peak is %d MiB", expectPeakMemoryBelow(t, node, memoryLimit)>>20)
+}
+
 //ci:long
 func TestNoKindOfRequestTakesANodePastItsCacheAndAGigabyte(t *testing.T) {
 	t.Parallel()
-	const limit = 64<<20 + 1<<30
-	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 1, Cache: "64MiB", Settings: view.Settings{Replicas: 1, Chains: 2}})
-	node := c.Nodes()[0]
-	client := redis.NewClient(&redis.Options{Addr: node.Addr, MaxRetries: -1, ReadTimeout: clustertest.Patience, Protocol: 2})
-	defer client.Close()
+	node, client := startMeasuredNode(t)
 	data, kinds := strains()
 	for _, kind := range append([]strain{data}, kinds...) { // A request that is refused would strain nothing.
 		conn := client.Conn()
@@ -179,8 +224,8 @@ func TestNoKindOfRequestTakesANodePastItsCacheAndAGigabyte(t *testing.T) {
 		t.Log(kind.name)
 		strainNode(t, node.Addr, 300, kind)
 		awaitFewClients(t, client)
-		t.Logf("the peak so far is %d MiB", expectPeakMemoryBelow(t, node, limit)>>20)
+		t.Logf("the peak so far is %d MiB", expectPeakMemoryBelow(t, node, memoryLimit)>>20)
 	}
 	strainNode(t, node.Addr, 40, kinds...)
-	t.Logf("with all at once, the peak is %d MiB", expectPeakMemoryBelow(t, node, limit)>>20)
+	t.Logf("with all at once, the peak is %d MiB", expectPeakMemoryBelow(t, node, memoryLimit)>>20)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -51,4 +52,38 @@ func TestATourOfTheMastersMissesNoKeyWhileHeadsMove(t *testing.T) {
 			}
 		})
 	}
+}
+
+//ci:long
+func TestANodeThatHasLostItsFolderScansEveryChainAndANewOneNone(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 1, Settings: view.Settings{Chains: 1, Replicas: 1}})
+	first := atNode(t, c.Nodes()[0])
+	eventually(t, func(ctx context.Context) error { return first.Set(ctx, "key", 1, 0).Err() })
+	spare, err := c.AddNode()
+	must(t, err)
+	expectKeys := func(want int) {
+		t.Helper()
+		master := atNode(t, spare)
+		eventually(t, func(ctx context.Context) error {
+			keys, err := master.Keys(ctx, "*").Result()
+			if err == nil && len(keys) != want {
+				t.Fatalf("it lists %q, and should list %d", keys, want)
+			}
+			return err
+		})
+	}
+	expectKeys(0)
+	master := atNode(t, spare)
+	eventually(t, func(ctx context.Context) error {
+		if nodes := master.ClusterNodes(ctx).Val(); !strings.Contains(nodes, "myself") {
+			return fmt.Errorf("the map lacks the new node: %s", nodes)
+		}
+		return nil
+	})
+	must(t, spare.Wipe())
+	must(t, spare.Start())
+	expectKeys(1)
+	must(t, spare.Restart())
+	expectKeys(1)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -102,24 +103,27 @@ func TestScriptsThroughAFailover(t *testing.T) {
 	useLibraries("after")
 }
 
-//ci:long
-func TestScriptsThatRunAwayCostNoLease(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, cluster.Config{})
-	ctx := clustertest.Context(t)
-	members, err := c.Members(ctx, "{p}")
-	must(t, err)
-	head := direct(c, members[0])
-	defer head.Close()
-	views := func() (all []string) {
-		status, err := c.Await(ctx, func(*control.Status) bool { return true })
-		must(t, err)
-		for _, chain := range status.Chains {
-			all = append(all, fmt.Sprint(chain.View, chain.Members))
+// expectRunawaysToEnd sends each script that never ends as a write and as a read. It bounds the wait for each reply,
+// less what the machine has caused, and the head's time on cores, which also shows slow work on the busiest machine.
+func expectRunawaysToEnd(t *testing.T, c *cluster.Cluster, head *cluster.Process, longestWait, mostOnCores time.Duration) {
+	conn := direct(c, head)
+	defer conn.Close()
+	patient := conn.WithTimeout(time.Minute)
+	expectEnd := func(command, source string) {
+		before, began := spentBy(t, head), time.Now()
+		err := patient.Do(t.Context(), command, source, 1, "{p}:n").Err()
+		waited, after := time.Since(began), spentBy(t, head)
+		if err == nil || !strings.HasPrefix(err.Error(), "ERR script exceeds its limit") {
+			t.Errorf("%s %s: %v", command, source, err)
 		}
-		return all
+		heldBack, onCores := after.heldBackSince(before), after.onCores-before.onCores
+		report := t.Logf
+		if waited-heldBack > longestWait || onCores > mostOnCores {
+			report = t.Errorf
+		}
+		report("%s %s: the wait was %v, less %v for the machine (limit %v), with %v on cores (limit %v)", command, source,
+			waited.Round(time.Millisecond), heldBack.Round(time.Millisecond), longestWait, onCores.Round(time.Millisecond), mostOnCores)
 	}
-	before := views()
 	for _, source := range []string{
 		"while true do pcall(function() while true do end end) end",
 		"local function f() pcall(f) pcall(f) end f()",
@@ -128,15 +132,31 @@ func TestScriptsThatRunAwayCostNoLease(t *testing.T) {
 		"string.find(('a'):rep(40), ('a*'):rep(40) .. 'b')",
 		"while true do redis.call('GET', KEYS[1]) end",
 	} {
-		for _, err := range []error{
-			head.Eval(ctx, "redis.call('INCR', KEYS[1]) "+source, []string{"{p}:n"}).Err(),
-			head.EvalRO(ctx, source, []string{"{p}:n"}).Err(),
-		} {
-			if err == nil || !strings.HasPrefix(err.Error(), "ERR script exceeds its limit") {
-				t.Errorf("%s: %v", source, err)
-			}
-		}
+		expectEnd("EVAL", "redis.call('INCR', KEYS[1]) "+source)
+		expectEnd("EVAL_RO", source)
 	}
+}
+
+//ci:long
+func TestScriptsThatRunAwayCostNoLease(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{})
+	ctx, began := t.Context(), ownTime(t, c) // The flood keeps every core busy, so no deadline would suit a busy machine.
+	members, err := c.Members(clustertest.Context(t), "{p}")
+	must(t, err)
+	head := direct(c, members[0])
+	defer head.Close()
+	views := func() (all []string) {
+		status, err := c.Await(clustertest.Context(t), func(*control.Status) bool { return true })
+		must(t, err)
+		for _, chain := range status.Chains {
+			all = append(all, fmt.Sprint(chain.View, chain.Members))
+		}
+		return all
+	}
+	before := views()
+	const stockTimeout = 5 * time.Second // go-redis waits so long for a reply.
+	expectRunawaysToEnd(t, c, members[0], stockTimeout, stockTimeout)
 	// Many at once, on all chains, wait in line.
 	stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.NodeAddrs(), ReadTimeout: -1})
 	defer stock.Close()
@@ -154,4 +174,22 @@ func TestScriptsThatRunAwayCostNoLease(t *testing.T) {
 	if n, err := head.Incr(ctx, "{p}:n").Result(); n != 1 || !slices.Equal(views(), before) {
 		t.Errorf("the count is %d (%v), and the views were %v and are %v", n, err, before, views())
 	}
+	took := ownTime(t, c) - began
+	if t.Logf("all of it took %v, without what the machine has added", took); took > clustertest.Patience {
+		t.Errorf("that is over %v", clustertest.Patience)
+	}
+}
+
+// The manual gives such a script about 0.2 s, on the program that users run. The race detector makes it nine times slower.
+//
+//ci:long
+func TestScriptsThatRunAwayEndSoon(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Launch(t, cluster.Config{Binary: clustertest.Plain(t)})
+	ctx := clustertest.Context(t)
+	must(t, c.Init(ctx))
+	must(t, c.WaitWritable(ctx))
+	members, err := c.Members(ctx, "{p}")
+	must(t, err)
+	expectRunawaysToEnd(t, c, members[0], 3*time.Second, 550*time.Millisecond)
 }

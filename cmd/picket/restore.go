@@ -207,7 +207,7 @@ func printCrossings(m *backup.Mended) {
 			fmt.Printf("  %q: it stays pending, for good if the other chain has forgotten its outcome; its steps are %s\n", t.ID, t.Steps)
 		} else if t.Undone == "verdict" {
 			fmt.Printf("  %q: it stays pending until its away half's chain, which was lost too, serves. If OUTCOME then says DONE, do nothing. "+
-				"If it is refused, take back what its further payees were paid. If it gives IDEXPIRED, only the away half's keys can tell which; its steps are %s\n", t.ID, t.Steps)
+				"If it is refused, take back what its further payees were paid. If it gives IDEXPIRED, as below format 10 or after request-retention, only the away half's keys can tell which; its steps are %s\n", t.ID, t.Steps)
 		} else if t.Undone == "erasure" {
 			fmt.Printf("  %q: it is for a tag of --erase, and was pending in another lost chain. Give that chain's restore the same --erase, "+
 				"or else run TAGERASE again once the transfer has ended; its steps are %s\n", t.ID, t.Steps)

@@ -29,6 +29,15 @@ func (m *Manifest) agreementOf(id view.ChainID) *agreement {
 	return &agreement{manifest: m, chain: id, listed: m.tenureOf(id)}
 }
 
+// atStart comes before the first of the files.
+func (a *agreement) atStart() error {
+	if a.listed.any && a.manifest.Chains[a.chain].wasDropped() {
+		return final(fmt.Errorf("this cut lacks the older rows of chain %d, which the archive took for gone while the managers did not know of it; "+
+			"run the archive with this release to add a whole cut, or choose one from before then with --to", a.chain))
+	}
+	return nil
+}
+
 // note takes the chain's next rows, or its next entry.
 func (a *agreement) note(effects kv.Batch) error {
 	if !command.ValidRows(effects) {

@@ -172,8 +172,9 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 
 	r := &archiver{Archiving: a, own: own, cuts: cuts, follower: newFollower(c, s)}
 	for id, files := range m.Chains {
-		if len(files.files()) > 0 || files.Retired {
-			r.add(view.ChainID(id), &followed{ChainFiles: ChainFiles{File: File{Position: files.end()}, Retired: files.Retired}, tenure: m.tenureOf(view.ChainID(id))})
+		if len(files.files()) > 0 || files.Retired || files.wasDropped() {
+			r.add(view.ChainID(id), &followed{ChainFiles: ChainFiles{File: File{Position: files.end()}, Retired: files.Retired},
+				tenure: m.tenureOf(view.ChainID(id)), dropped: files.wasDropped()})
 		}
 	}
 	r.atCut = r.follower.state()

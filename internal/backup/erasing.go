@@ -25,7 +25,22 @@ func (l *loss) isErased(parcel command.Parcel) bool {
 	if slices.ContainsFunc(l.erasedElsewhere, parcel.IsFor) && (l.idle[away] || slices.Contains(l.inherited.restored, away)) {
 		return true
 	}
-	return slices.ContainsFunc(l.Erased, func(key string) bool { return bytes.Equal(view.TagOf([]byte(key)), parcel.HomeTag()) })
+	return slices.ContainsFunc(l.Erased, func(key string) bool {
+		tag := view.TagOf([]byte(key))
+		return bytes.Equal(tag, parcel.HomeTag()) || parcel.IsFor(tag)
+	})
+}
+
+// endErasedPayees is endIfErased for the payees within the chain whose verdict will come only once it is open.
+func (l *loss) endErasedPayees() {
+	for _, number := range l.inner {
+		parcel, _ := command.ParcelIn(l.excerpt.State(), number)
+		first, waits := parcel.Awaits(l.excerpt.State())
+		_, ends := l.outcomes[first]
+		if waits && !ends && !slices.Contains(l.inner, first) && l.isErased(parcel) {
+			l.endAndList(number, parcel)
+		}
+	}
 }
 
 // listForErased lists the transfers to this chain's erased players that other lost chains have pending. Only their restores can end those.

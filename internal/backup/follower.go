@@ -40,8 +40,10 @@ type followed struct {
 	renewed bool
 	// admitted says that it has no snapshot, and is followed from its first entry.
 	admitted bool
-	// erased says that the changes have an erasure.
-	erased bool
+	// dropped says that it seemed to have gone, so that its files lack its rows. Managers on old disks make a live chain seem so.
+	dropped bool
+	// mayHaveErased says that the changes have an erasure, or a step of a move. The snapshot's rows may have been erased elsewhere then.
+	mayHaveErased bool
 	// released is the move, if any, whose rows the snapshot has although the chain had given them up.
 	released view.Move
 }
@@ -83,21 +85,25 @@ func (f *follower) admit() {
 	for _, id := range f.active() {
 		// A manager that does not lead may only have yet to hear of the chain.
 		if status.Chain(id) == nil && status.Leader != "" {
-			f.add(id, &followed{ChainFiles: ChainFiles{File: File{Position: f.filesOf(id).end()}}, tenure: tenure{moved: true}, renewed: true})
+			f.add(id, &followed{ChainFiles: ChainFiles{File: File{Position: f.filesOf(id).end()}}, tenure: tenure{moved: true}, renewed: true, dropped: true})
 		}
 	}
 }
 
-// copyAdmitted gives a backup a snapshot of each new chain. Its entries would not do: they go back to before
-// the backup began, and may have the rows of a player who had been erased by then (X3).
-// So may the snapshot of that chain's source, which is taken again if it can now do without them.
+// needSnapshots returns the dropped chains that are back, and for a backup each new chain. Its entries would not do:
+// they go back to before the backup began, and may have the rows of a player who had been erased by then (X3).
+func (f *follower) needSnapshots() []view.ChainID {
+	return slices.DeleteFunc(f.active(), func(id view.ChainID) bool {
+		files := f.filesOf(id)
+		return !files.dropped && !(files.admitted && f.firstCut)
+	})
+}
+
+// copyAdmitted takes those snapshots. In a backup, that of a new chain's source may
+// have an erased player's rows too, and is taken again if it can now do without them.
 func (f *follower) copyAdmitted(ctx context.Context) error {
-	if !f.firstCut {
-		return nil
-	}
-	admitted := slices.DeleteFunc(f.active(), func(id view.ChainID) bool { return !f.filesOf(id).admitted })
-	err := eachChain(ctx, admitted, f.Parallel, f.renew)
-	if err == nil {
+	err := eachChain(ctx, f.needSnapshots(), f.Parallel, f.renew)
+	if err == nil && f.firstCut {
 		sources := slices.DeleteFunc(f.active(), func(id view.ChainID) bool { return f.acquiredFrom(id) == view.Move{} })
 		err = eachChain(ctx, sources, f.Parallel, f.renew)
 	}
@@ -235,7 +241,7 @@ func (f *follower) storeChanges(ctx context.Context, id view.ChainID, files *fol
 		file.Content, err = f.storage.putStream(ctx, changesName(id, file), f.Recipients, func(w io.Writer) error {
 			return f.copyStream(ctx, w, entries, func(effects kv.Batch) kv.Batch {
 				tenure.note(effects)
-				files.erased = files.erased || command.ErasureIn(effects) != nil
+				files.mayHaveErased = files.mayHaveErased || command.ErasureIn(effects) != nil || kv.IsMoveStep(effects)
 				return effects
 			})
 		})

@@ -33,7 +33,9 @@ func (s *storage) unnamedBy(ctx context.Context, m *Manifest, wasCarriedOn bool)
 		left[name] = true
 	}
 	for id, files := range m.Chains {
-		delete(left, snapshotName(view.ChainID(id), files.File))
+		if files.SHA256 != "" {
+			delete(left, snapshotName(view.ChainID(id), files.File))
+		}
 		left.spareChanges(view.ChainID(id), files.Changes)
 	}
 	return left

@@ -64,15 +64,11 @@ func restoreChain(ctx context.Context, options Options, location string, id view
 		listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{}, horizons: map[view.ChainID]time.Time{}, moves: moves,
 		listedFor: map[transferName][]view.Slot{}, sales: newSales()}
 	for _, key := range erase {
-		if tag := view.TagOf([]byte(key)); tag == nil {
+		if view.TagOf([]byte(key)) == nil {
 			return nil, unchanged(fmt.Errorf("%s has no {hash tag}", key))
-		} else if l.slots().Has(command.SlotOfTag(tag)) {
-			l.Erased = append(l.Erased, key)
-		} else {
-			l.erasedElsewhere = append(l.erasedElsewhere, tag)
 		}
 	}
-	err = l.investigate(ctx)
+	err = l.investigate(ctx, erase)
 	if cuts, uncounted := s.storage.countCuts(ctx); cuts > s.cuts && uncounted == nil {
 		return nil, errLateCut
 	} else if err = cmp.Or(err, uncounted); err != nil {
@@ -178,7 +174,7 @@ type loss struct {
 	source  *source
 	cluster *cluster
 	chain   view.ChainID
-	now     view.Layout          // the cluster's, which may not be that of the cut
+	now     view.Layout          // the cluster's once the chain is open, which may not be that of the cut
 	moves   []control.MoveStatus // that were under way in that layout
 	excerpt *command.Excerpt     // of the lost chain, as it will be restored
 	// gathered is set if the chain's own files lack some of its slots.
@@ -241,13 +237,16 @@ func (n transferName) compare(other transferName) int {
 	return cmp.Or(cmp.Compare(n.number, other.number), cmp.Compare(n.home, other.home))
 }
 
-func (l *loss) investigate(ctx context.Context) (err error) {
+func (l *loss) investigate(ctx context.Context, erase []string) (err error) {
 	s, c := l.source, l.cluster
 	if l.AsOf, err = s.addRecent(ctx, l.chain); err != nil {
 		if unread := s.scan(ctx, l.chain, func(kv.Batch, int64) error { return errFound }); !errors.Is(unread, errFound) {
 			return cmp.Or(unread, err) // The fault is in the key or the storage.
 		}
 		return fmt.Errorf("%w; if that lasts, you can go on without that file by moving it and the later ones out of its folder", err)
+	}
+	if err := l.expectNoLaterOwner(ctx); err != nil {
+		return err
 	}
 	scattered, err := l.lacksSlots()
 	if err != nil {
@@ -265,6 +264,16 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 		l.excerpt.Apply(effects)
 		if acquires(effects) {
 			l.acquired = append(l.acquired, l.excerpt.Tenure.Move.Slots)
+		}
+	}
+	if !scattered {
+		l.endArchivedMerge()
+	}
+	for _, key := range erase {
+		if tag := view.TagOf([]byte(key)); l.slots().Has(command.SlotOfTag(tag)) {
+			l.Erased = append(l.Erased, key)
+		} else {
+			l.erasedElsewhere = append(l.erasedElsewhere, tag)
 		}
 	}
 	l.strayed = c.settings.FirstChains != 0 && (scattered || len(l.acquired) == 0)
@@ -297,6 +306,10 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	ended, err := l.endedEarlier(ctx)
+	if err != nil {
+		return err
+	}
 	for _, parcel := range slices.SortedFunc(slices.Values(l.excerpt.Pending()), payeesFirst) {
 		number := parcel.Serial()
 		if !l.slots().Has(parcel.Home()) {
@@ -308,10 +321,14 @@ func (l *loss) investigate(ctx context.Context) (err error) {
 		}
 		l.sales.noteVerdict(parcel, l.outcomes[number])
 		l.endIfErased(number)
+		if _, found := slices.BinarySearch(ended, number); found {
+			l.endAndList(number, parcel)
+		}
 	}
 	if err := l.bindElsewhere(ctx); err != nil {
 		return err
 	}
+	l.endErasedPayees()
 	if err := l.tolerate(l.listForErased(ctx), c.Options); err != nil {
 		return err
 	}

@@ -118,6 +118,9 @@ func (c ChainFiles) files() []File {
 	return slices.Concat([]File{c.File}, c.Changes)
 }
 
+// wasDropped reports whether a cut has taken the chain for gone, so that the files lack the rows that it had then.
+func (c ChainFiles) wasDropped() bool { return c.SHA256 == "" && c.Position != view.Position{} }
+
 func (c ChainFiles) end() view.Position {
 	if len(c.Changes) == 0 {
 		return c.Position

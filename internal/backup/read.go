@@ -202,6 +202,9 @@ func (s *source) scan(ctx context.Context, id view.ChainID, use func(effects kv.
 		return pass()
 	}
 	agreement := s.agreementOf(id)
+	if err := agreement.atStart(); err != nil {
+		return err
+	}
 	read := func(file File, use func(kv.Batch) error) error {
 		var disagrees error // It waits for the file's checksum, since damage would be the truer reason.
 		err := s.scanFile(ctx, id, file, func(effects kv.Batch) error {

@@ -3,9 +3,11 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
 )
@@ -15,21 +17,22 @@ import (
 // ownSlots ends the name of a restore by ownChunks. One that began with other chunks has another name, and so starts over.
 const ownSlots = "/own"
 
-// seal returns the name under which the lost chain is sealed. A gathering's chunks depend on the chain's slots,
+// seal returns the name under which the lost chain is sealed. A gathering's chunks and ownChunks depend on the chain's slots,
 // which change between two runs if a move's target comes back with some of them.
 func (l *loss) seal() string {
 	if l.gathered != nil {
 		return fmt.Sprintf("%s%s %v", l.source.nameOfLost(), ownSlots, l.slots())
 	}
 	if l.getsOwnChunks() {
-		return l.source.nameOfLost() + ownSlots
+		return fmt.Sprintf("%s%s files %v", l.source.nameOfLost(), ownSlots, l.slots())
 	}
 	return l.source.nameOfLost()
 }
 
 // getsOwnChunks is false during a move to the chain, which may yet end with the rows that it had copied.
 func (l *loss) getsOwnChunks() bool {
-	return l.gathered == nil && l.cluster.settings.FirstChains != 0 && l.reachOf(l.chain) == l.slots()
+	isTarget := slices.ContainsFunc(l.moves, func(move control.MoveStatus) bool { return move.To == l.chain })
+	return l.gathered == nil && l.cluster.settings.FirstChains != 0 && !isTarget
 }
 
 // filling returns what the lost chain is filled with.

@@ -29,3 +29,18 @@ func TestAGatheringStartsOverIfTheChainsSlotsHaveChanged(t *testing.T) {
 		t.Errorf("another chain's restore would take %q for another backup's", before)
 	}
 }
+
+// With fewer slots there are fewer chunks, so a count of those that were sent would pass over others.
+func TestARestoreFromAChainsOwnFilesStartsOverIfItsSlotsHaveChanged(t *testing.T) {
+	l := &loss{source: &source{Manifest: new(Manifest)}, cluster: new(cluster), now: view.Layout{{Range: view.EvenSlots(0, 2)}}, archived: make([]view.Position, 1)}
+	l.cluster.status.Store(new(control.Status))
+	l.cluster.settings.FirstChains = 2
+	before := l.seal()
+	l.now[0].Range = view.EvenSlots(0, 4)
+	if after := l.seal(); after == before || l.source.cutOfLoss(before) == "" {
+		t.Errorf("a restore that began as %q would not start over as %q", before, after)
+	}
+	if !l.isFromThisArchive(0, kv.Restoration{Backup: before}) {
+		t.Errorf("another chain's restore would take %q for another backup's", before)
+	}
+}

@@ -119,7 +119,7 @@ func (s *step) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
 	s.answer = reply{Restoration: kv.RestorationOf(state)}
 	sealed := s.answer.Restoration.UnderWay()
 	if s.Action == actInspect {
-		s.answer.Awaits = awaitedBy(state)
+		s.answer.Awaits, s.answer.Ended = awaitedBy(state), endedIn(state)
 	}
 	if effects, s.refused = s.run(state, turn); turn.Budget.Spent() {
 		return nil
@@ -157,7 +157,7 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 	case s.Action == actUnseal:
 		return nil, nil
 	case at.Backup == "" && !command.IsEmpty(state):
-		return nil, errors.New("it is not empty")
+		return nil, errors.New("it is not empty, or has had transfers")
 	case at.Backup == "" && s.Action == actSeal:
 		at.Backup = s.Backup
 		return kv.RestoreStep(*at, nil), nil
@@ -176,7 +176,7 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 		}
 		return effects, err
 	case s.Action == actSettle:
-		return command.SettleRestored(state, turn, s.Transfer, s.rows)
+		return s.settle(state, turn)
 	case s.Action == actErase:
 		effects, s.answer.More, err = command.EraseTag(state, turn, s.Tag)
 		return effects, err
@@ -233,6 +233,7 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	} else if !s.AfterLoss {
 		return append(effects, kv.ForgetRestoredEpoch()...), nil
 	}
+	effects = append(effects, forgetEnded(state)...)
 	effects = append(effects, kv.NoteRestoredEpoch(turn.Restart.Epoch)...)
 	return append(effects, s.refuseEarlierIDs(state, turn)...), nil
 }

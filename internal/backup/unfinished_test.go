@@ -75,6 +75,37 @@ func TestABackupThatIsCarriedOnHasNoPlayerWhoWasErasedMeanwhile(t *testing.T) {
 	}
 }
 
+// The chain has the same slots at both attempts, and its own feed has no erasure.
+//
+//ci:long
+func TestABackupThatIsCarriedOnCopiesAChainWhoseSlotsHaveBeenAway(t *testing.T) {
+	ctx, dir := clustertest.Context(t), t.TempDir()
+	s := start(t, cluster.Config{})
+	chains := s.reshape(1, func() {}).Settings.Chains
+	s.reshape(chains+1, func() {})
+	s.reshape(chains, func() {})
+	s.fill()
+	stopped, stop := context.WithCancel(ctx)
+	defer stop()
+	options := s.options()
+	options.Progress = func(backup.Progress) {
+		if notes, _ := filepath.Glob(filepath.Join(dir, "chain-*.json")); len(notes) > 0 {
+			stop()
+		}
+	}
+	_, err := backup.Take(stopped, options, dir)
+	expectError(t, err, "carry on")
+	stale, _ := filepath.Glob(filepath.Join(dir, "chain-*.snapshot"))
+
+	s.reshape(chains+1, func() {})
+	s.reshape(chains, func() {})
+	_, err = backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	if _, err := os.Stat(stale[0]); err == nil {
+		t.Error("the snapshot from before the moves was kept")
+	}
+}
+
 func TestABackupThatWasOvertakenDoesNotCallTheOtherUnusable(t *testing.T) {
 	dir := t.TempDir()
 	options := start(t, cluster.Config{}).options()

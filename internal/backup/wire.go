@@ -156,6 +156,8 @@ type reply struct {
 	Time timeRange `json:"time,omitzero"`
 	// Awaits are the lost chains for which a restored one stays sealed.
 	Awaits awaited `json:"awaited,omitempty"`
+	// Ended are the transfers that a sealed chain has ended with no outcome.
+	Ended []command.Serial `json:"ended,omitempty"`
 	// Unfinished says why a staged tag has left its chain sealed.
 	Unfinished string `json:"unfinished,omitempty"`
 	// GivenUp says that a transfer within a sealed chain has been settled, and its away half was not done.

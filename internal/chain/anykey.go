@@ -16,7 +16,7 @@ func AwaitAnyKey(ctx context.Context, replica Awaiter) (Ticket, error) {
 	return read.wait(ctx)
 }
 
-// AwaitScan is AwaitAnyKey for a caller that looks at keys alone, and not at the log or at positions in it.
+// AwaitScan is AwaitAnyKey for a caller that needs every committed change, but not the newest position in the log.
 // An entry that has no effects, such as a marker, may thus be in doubt without holding it up.
 func AwaitScan(ctx context.Context, replica Awaiter) (Ticket, error) {
 	read := scanRead{newAnyKeyRead()}

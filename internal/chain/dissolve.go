@@ -16,11 +16,19 @@ func (r *Replica) Dissolve(now Time, m *view.Map) (done bool) {
 	case r.diverged() || !m.HeirsAreWhole(r.chain):
 	case r.inDoubt(): // No member is left to compare it with.
 		r.setAllAside()
+	case r.allAsideAt != r.log.last() && r.forfeitsAll(m.Chain(r.chain).Epoch):
+		r.setAllAside()
 	default:
 		r.replace(view.Position{})
 		r.host.Drop()
 	}
 	return false
+}
+
+// forfeitsAll reports whether this copy may have served the slots of a split that the managers called off at this epoch.
+func (r *Replica) forfeitsAll(epoch view.Epoch) bool {
+	forfeits := func(t view.Tenure) bool { return t.Forfeits(epoch, view.NoSlots) }
+	return forfeits(r.tenure) || r.hasStep(forfeits)
 }
 
 // hasStrandedKeys reports whether this copy has another history of slots that its chain has since given away, and has yet to set

@@ -79,7 +79,7 @@ func (p patientReader) Await(read chain.Read) {
 	p.wait(2 * p.settings.Lease)
 }
 
-func TestAMarkerInDoubtHoldsUpTheFeedButNoScan(t *testing.T) {
+func TestAMarkerInDoubtHoldsUpOnlyReadsOfTheLog(t *testing.T) {
 	for doubt, scans := range map[string]bool{"view a b c": true, "a: SET color red": false} {
 		w := start(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{{Key: "a"}, {Key: "b"}, {Key: "c"}, {Key: "witnesses", Vals: []string{"w"}}}})
 		for _, line := range []string{"a: SET color blue", "pause c", doubt, "view a b c", "wait 3s"} {

@@ -254,7 +254,7 @@ func (r receipt) isRefusal() bool {
 
 // unknownOutcome returns the stored error of a transfer that may or may not have moved goods, or else nil.
 func (r receipt) unknownOutcome() error {
-	for _, err := range [...]error{errOutcomeLost, errBlindSpot} {
+	for _, err := range [...]error{errOutcomeLost, errBlindSpot, errDeliveredBefore} {
 		if r.first().is(failure(err)) {
 			return err
 		}

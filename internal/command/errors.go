@@ -19,6 +19,8 @@ const (
 const (
 	maxEffects = 8 << 20
 	maxRead    = 128 << 20
+	// maxSpared is what a request may write beyond maxEffects: see spare. An entry must stay below snapshot.MaxChunkBytes, for a restore.
+	maxSpared = 5 << 20
 	// These two bind the commands that go through gather.go.
 	maxVisits   = 1_000_000
 	maxGathered = 4 << 20

@@ -77,12 +77,15 @@ func (r *Request) parseScript(s *spec, args [][]byte) (call, error) {
 			return call{}, err
 		}
 	}
-	r.needsNine = true
+	r.needsNine, r.hasScript = true, true
 	return call{spec: s, args: args, keys: r.keys[first:]}, nil
 }
 
 // Sources returns those of the request's scripts.
 func (r *Request) Sources() [][]byte { return r.sources }
+
+// HasScript reports whether the request runs a script or a function.
+func (r *Request) HasScript() bool { return r.hasScript }
 
 // NeedsNine reports whether the request has a script, or a read as a step. A release of format 8 could neither run it nor read its receipt.
 func (r *Request) NeedsNine() bool { return r.needsNine }
@@ -184,14 +187,17 @@ var protocolWords = strings.Fields("UNAVAILABLE TRYAGAIN INDOUBT MOVED ASK BEHIN
 // some drop an ERR before they look, and ioredis runs a script again if NOSCRIPT is anywhere in its error.
 func disarmed(err error) error {
 	text := strings.TrimPrefix(strings.Join(strings.Fields(err.Error()), " "), "ERR ") // A line break is sent as a space.
-	if strings.Contains(text, "NOSCRIPT") {
-		err = errors.New(strings.ReplaceAll(err.Error(), "NOSCRIPT", `\x4eOSCRIPT`))
-	}
+	safe := strings.ReplaceAll(err.Error(), "NOSCRIPT", `\x4eOSCRIPT`)
 	if text == "" || strings.HasPrefix(text, "max number of clients") ||
 		slices.ContainsFunc(protocolWords, func(word string) bool { return strings.HasPrefix(text, word) }) {
-		return errors.New("ERR script: " + err.Error())
+		safe = "ERR script: " + safe
 	}
-	return err
+	if safe == err.Error() {
+		return err
+	} else if isOverflow(err) { // A script chooses the words of no other limit.
+		return script.Overflow(safe)
+	}
+	return errors.New(safe)
 }
 
 // parseReply turns the first of some encoded replies back into a result.

@@ -124,6 +124,7 @@ func (r *Request) parseQueued(t *transaction, words [][]byte) (q queued, err err
 		return q, errCrossSlot
 	}
 	r.needsNine = r.needsNine || q.txn.needsNine
+	r.hasScript = r.hasScript || q.txn.hasScript
 	r.unbound = r.unbound || q.txn.unbound
 	r.slot, r.keys = q.txn.slot, append(r.keys, q.txn.keys...)
 	return q, nil
@@ -175,7 +176,7 @@ func (t *transaction) run(x *execution, p Protocol, out []byte) []byte {
 			out = x.spill(x.runCall(q.call, p, out))
 		}
 		// An EXEC that only reads has nothing to undo, and a part of its reply may have been sent.
-		if !isLimit(x.err) || !t.write && (x.err == errGathersTooMuch || x.err == errLCSTooLarge) {
+		if !isLimit(x.err) || !t.write && (x.err == errGathersTooMuch || x.err == errLCSTooLarge || isOverflow(x.err)) {
 			x.err = nil
 		}
 		if t.write {
@@ -231,5 +232,10 @@ func isLimit(err error) bool {
 		return true
 	}
 	_, ofScript := err.(script.Limit)
-	return ofScript
+	return ofScript || isOverflow(err)
+}
+
+func isOverflow(err error) bool {
+	_, is := err.(script.Overflow)
+	return is
 }

@@ -23,7 +23,7 @@ type execution struct {
 	torn            bool // see Request.Torn
 	sink            Sink
 	readLimit       int
-	writeLimit      int      // on the draft's size
+	writeLimit      int      // see written
 	work, workLimit int      // see doWork
 	visits          int      // see gather.go
 	needsClock      bool     // it had to set or check a deadline, and the time is in too much doubt for that
@@ -36,6 +36,7 @@ type execution struct {
 
 	draft     draft
 	keysAdded int64    // less those removed
+	spared    int      // see spare
 	protocol  Protocol // of the TXN that is running
 
 	source rand.PCG // see Request.seed
@@ -57,7 +58,7 @@ func newExecution() *execution {
 func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 	x.state, x.turn, x.clock, x.err, x.bytesRead = state, turn, clock, nil, 0
 	x.readLimit, x.writeLimit, x.visits, x.overworked = maxRead, maxEffects, 0, false
-	x.result = 0
+	x.result, x.spared = 0, 0
 	x.work, x.workLimit, x.needsClock, x.scripting = 0, math.MaxInt, false, scripting{}
 }
 
@@ -120,12 +121,14 @@ func (x *execution) fail(err error) {
 type savepoint struct {
 	ops       int
 	keysAdded int64
+	spared    int
 }
 
-func (x *execution) savepoint() savepoint { return savepoint{len(x.draft.ops), x.keysAdded} }
+func (x *execution) savepoint() savepoint { return savepoint{len(x.draft.ops), x.keysAdded, x.spared} }
 
 func (x *execution) rollBack(to savepoint) {
-	if x.keysAdded = to.keysAdded; len(x.draft.ops) > to.ops {
+	x.keysAdded, x.spared = to.keysAdded, to.spared
+	if len(x.draft.ops) > to.ops {
 		x.draft.truncate(to.ops)
 		x.compute(to.ops)
 	}
@@ -153,14 +156,20 @@ func (x *execution) change(kind kv.Kind, key, field, value []byte) {
 	}
 	x.draft.add(kv.Op{Kind: kind, Key: key, Field: field, Value: value})
 	x.spendOnField(len(key) + len(field) + len(value))
-	if x.draft.size() > x.writeLimit {
+	if x.written() > x.writeLimit {
 		x.fail(errWritesTooMuch)
 	}
 }
 
+// written is how much of the draft counts toward the writeLimit.
+func (x *execution) written() int { return x.draft.size() - x.spared }
+
+// spare leaves so many bytes of the next change out of that count, as far as maxSpared goes.
+func (x *execution) spare(bytes int) { x.spared = min(x.spared+bytes, maxSpared) }
+
 // checkDraft follows each command of a TXN or an EXEC, whose reply has the given size so far.
 func (x *execution) checkDraft(replySize int) {
-	if x.draft.size()+replySize > x.writeLimit {
+	if x.written()+replySize > x.writeLimit {
 		x.fail(errWritesTooMuch)
 	}
 	// Each listing of a key goes through all that the request has changed in it.

@@ -27,11 +27,12 @@ type pastMoves struct {
 	epoch    view.Epoch // no hand-over so far has a later one
 	lastFrom view.Seq   // if known, the entry after which no slot that has left has a change
 	restored bool
-	// freeze is that of its last move, if it was the source. gave is that move's epoch, once the slots have left.
+	// freeze is that of its last move, if it was the source. gave is that move, once the slots have left.
 	freeze view.Position
-	gave   view.Epoch
-	// reach is the last slot of that move.
-	reach view.Slot
+	gave   view.Move
+	// copy and took are the same for a target.
+	copy view.Position
+	took view.Move
 	// unrelated is what view.Map.UnrelatedTo says, or nil if that is not known.
 	unrelated []byte
 }
@@ -50,10 +51,13 @@ func (f *Feed) NoteMoves(state kv.Reader) {
 	if t.Move.From == f.Chain {
 		m.lastFrom, m.freeze = t.Freeze.Seq, t.Freeze
 		if t.Slots.Intersect(t.Move.Slots) == view.NoSlots {
-			m.gave, m.reach = t.Move.Epoch, t.Move.Slots.Last
+			m.gave = t.Move
 		}
 	} else if t.Freeze.Seq > 0 { // Otherwise Copy may be of an earlier move.
 		m.lastFrom = t.Copy.Seq
+		if t.Slots.Intersect(t.Move.Slots) == t.Move.Slots && t.Move.Epoch > restoredAt {
+			m.copy, m.took = t.Copy, t.Move
+		}
 	}
 	f.Life.moves = m
 }
@@ -83,13 +87,15 @@ func (f Feed) lookAhead(history kv.History, at, newest view.Position, out []byte
 			if e.Prev() != at {
 				return out, ErrBadCursor
 			}
-			if e.Position == moves.freeze && moves.gave > 0 { // It stands for the release, since no search starts after it.
-				return f.appendAhead(out, f.cursor(at), aheadOut, moves.gave, whole), nil
+			if e.Position == moves.freeze && moves.gave.Epoch > 0 { // It stands for the release, since no search starts after it.
+				return f.appendHandOver(out, e, moves.gave, whole), nil
 			} else if e.Position == moves.freeze {
 				return f.appendAhead(out, f.cursor(at), aheadNone, moves.epoch, whole), nil
+			} else if e.Position == moves.copy { // It stands for the acquire likewise.
+				return f.appendHandOver(out, e, moves.took, whole), nil
 			}
-			if what, epoch := moveIn(e.Effects); what != "" {
-				return f.appendAhead(out, f.cursor(at), what, epoch, whole), nil
+			if t := stepIn(e.Effects); t.Stage == view.Released || t.Stage == view.Acquired {
+				return f.appendHandOver(out, e, t.Move, whole), nil
 			}
 			at, bytesRead = e.Position, bytesRead+e.Size()
 		}
@@ -97,17 +103,12 @@ func (f Feed) lookAhead(history kv.History, at, newest view.Position, out []byte
 	return f.appendAhead(out, f.cursor(at), aheadNone, moves.epoch, whole), nil
 }
 
-func moveIn(effects kv.Batch) (what string, _ view.Epoch) {
-	if !kv.IsMoveStep(effects) {
-		return "", 0
+// stepIn returns the zero tenure for an entry that is no step of a move.
+func stepIn(effects kv.Batch) (t view.Tenure) {
+	if kv.IsMoveStep(effects) {
+		t, _ = kv.TenureIn(effects)
 	}
-	switch t, _ := kv.TenureIn(effects); t.Stage {
-	case view.Released:
-		return aheadOut, t.Move.Epoch
-	case view.Acquired:
-		return aheadIn, t.Move.Epoch
-	}
-	return "", 0
+	return t
 }
 
 // nothingAhead is lookAhead for a chain with no entries. Slots may have gone through one that is gone at any epoch.
@@ -121,13 +122,22 @@ func (f Feed) nothingAhead(out []byte, cursor string) []byte {
 // appendAhead appends a reply to NEXTMOVE. whole says that the request's cursor is before every hand-over that the chain has had.
 func (f Feed) appendAhead(out []byte, cursor, what string, epoch view.Epoch, whole bool) []byte {
 	unrelated := f.Life.moves.unrelated
-	isLast := what == aheadOut && epoch == f.Life.moves.gave // No change from the cursor on is then of a slot above its reach.
-	out = AppendArray(out, 4+int(boolean(unrelated != nil || isLast).number))
+	out = AppendArray(out, 4+int(boolean(unrelated != nil).number))
 	out = AppendInt(AppendInt(AppendBulk(AppendBulk(out, cursor), what), int64(epoch)), boolean(whole).number)
 	if unrelated != nil {
 		out = AppendBulk(out, unrelated)
-	} else if isLast {
-		out = AppendInt(out, int64(f.Life.moves.reach))
 	}
 	return out
+}
+
+// appendHandOver is appendAhead for an entry with which slots leave or come. Its fifth part has the last of them,
+// the entry's own cursor, from which a reader can search on, and the other chain.
+func (f Feed) appendHandOver(out []byte, e kv.Entry, move view.Move, whole bool) []byte {
+	what, other := aheadOut, move.To
+	if move.To == f.Chain {
+		what, other = aheadIn, move.From
+	}
+	out = AppendBulk(AppendBulk(AppendArray(out, 5), f.cursor(e.Prev())), what)
+	out = AppendInt(AppendInt(out, int64(move.Epoch)), boolean(whole).number)
+	return AppendInt(AppendBulk(AppendInt(AppendArray(out, 3), int64(move.Slots.Last)), f.cursor(e.Position)), int64(other))
 }

@@ -63,6 +63,15 @@ func expired(state kv.Reader, receiptKey []byte) bool {
 	return bytes.Compare(receiptKey, oldest[:]) < 0 || predatesLoss(receiptKey, losses)
 }
 
+// isForgotten is expired, but for an ID that only a restore refuses. If that has a receipt, the receipt still holds.
+func isForgotten(state kv.Reader, receiptKey []byte) bool {
+	if receiptKey[0] != kv.SpaceTimed {
+		return false
+	}
+	oldest := oldestKept(Horizon(state))
+	return bytes.Compare(receiptKey, oldest[:]) < 0
+}
+
 // oldestKept is the one bound for both forgetting and refusing, so no ID falls between the two.
 func oldestKept(horizon time.Time) (key [1 + 6]byte) {
 	var milliseconds [8]byte

@@ -106,9 +106,11 @@ func typeOf(x *execution, c call) result {
 	return result{kind: resultStatus, text: []byte(x.kind(c.key()).keyType.String())}
 }
 
-// IsEmpty reports whether the chain has no user's key and no request ID.
+// IsEmpty reports whether the chain has no user's key, no request ID and no inbox.
+// An inbox is there for good, and its floor would pass a backup's pending transfers for settled ones (T6).
 func IsEmpty(state kv.Reader) bool {
 	empty := true
+	state.Keys([]byte{kv.SpaceChain, partOutcomes}, func(key []byte) bool { empty = !isInbox(key); return false })
 	for _, space := range []byte{kv.SpaceData, kv.SpaceTombstone, kv.SpaceReceipt, kv.SpaceTimed} {
 		state.Keys([]byte{space}, func([]byte) bool { empty = false; return false })
 	}

@@ -34,6 +34,7 @@ import (
 //	                              's' one of those      the key patterns of the tenant whose receipt that is: see scope.go
 //	                              'a' digest(8)         a pointer to the receipt that has turned those steps away: see borrowed.go
 //	't' UUIDv7(16) slot(2)        the same five
+//	't' time(6) hash(10) slot(2)  (empty)               a delivery whose UUIDv7 was ahead of the time: see fastids.go
 //	'c' 'c'                       (empty)               a stamp(8), and the kv key that the recount has got to (E5)
 //	'c' 'e'                       a kv key and an item  how much of it pending transfers have taken
 //	                              0 hash(16) part(1)    the serial of a pending part of a transfer with payees (T9)
@@ -58,6 +59,7 @@ import (
 //	'c' 's' 'w'                   a parcel's words      never stored: see noteSale
 //	'c' 'd'                       digest, owner(8)      never stored: its removal gives those of a delivery which leaves no copy
 //	'c' 'u'                       (empty)               never stored: its removal marks a refund that leaves no receipt
+//	                              'f'                   never stored: its removal marks transfers that are forgotten (C9)
 //	'c' 'w'                       (empty)               the lost chains for which a restored one stays sealed (B4)
 //	'c' 'r'                       (empty)               how far a restore has got: a kv.Restoration
 //	'c' 'R'                       (empty)               the epoch(8) at which the chain was last restored after a loss

@@ -37,7 +37,10 @@ func lcs(x *execution, c call, p Protocol, out []byte) []byte {
 	if cells > maxLCSCells {
 		x.fail(errLCSTooLarge)
 	}
-	if x.compute(cells / 128); x.err != nil {
+	if x.err == nil { // Work that is refused must not count against the rest of an EXEC.
+		x.compute(cells / 128)
+	}
+	if x.err != nil {
 		return out
 	}
 

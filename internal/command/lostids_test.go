@@ -1,11 +1,10 @@
 package command
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/google/uuid"
 
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -17,9 +16,7 @@ func TestALossOfIDsStaysWithItsSlots(t *testing.T) {
 	minute := func(n int) time.Time { return d.now.Time().Add(time.Duration(n-60) * time.Minute) }
 	expect := func(refused bool, tag string, at time.Time) {
 		t.Helper()
-		id, stamp := uuid.Must(uuid.NewV7()), oldestKept(at)
-		copy(id[:], stamp[1:])
-		got := string(d.append(nil, toArgs("TXN", "{"+tag+"}", id.String(), "2", "INCR", "{"+tag+"}coins")))
+		got := string(d.append(nil, toArgs("TXN", "{"+tag+"}", idAt(at), "2", "INCR", "{"+tag+"}coins")))
 		if strings.HasPrefix(got, "-IDEXPIRED") != refused || !refused && got[0] == '-' {
 			t.Errorf("%s's ID from %v gets %q", tag, at.Sub(minute(0)), got)
 		}
@@ -47,5 +44,24 @@ func TestALossOfIDsStaysWithItsSlots(t *testing.T) {
 	mergeLost("a", minute(20))
 	if _, list := horizonAndLosses(d.state); len(list) != idLossLen {
 		t.Errorf("the chain keeps %d losses, and needs one", len(list)/idLossLen)
+	}
+}
+
+// B11
+func TestOutcomeTellsHowATransferEndsAfterARestore(t *testing.T) {
+	for gems, want := range []string{"-REFUSED", "+DONE"} {
+		p := newPair(t)
+		before := p.home.now.Time().Add(-time.Second)
+		id, lost := idAt(before), idAt(before)
+		p.away.do("SET", "{b}gems", strconv.Itoa(gems))
+		number := p.begin(id)
+		p.home.state.Apply(RefuseIDsBefore(p.home.state, view.EvenSlots(0, 1), p.home.now.Time(), time.Hour))
+		p.home.want("OUTCOME {a} "+id, "+PENDING", "OUTCOME {a} "+lost, said(errIDExpired))
+		p.carry(number)
+		if got := p.home.say("OUTCOME {a} " + id); !strings.HasPrefix(got, want) {
+			t.Errorf("got %s, and not %s", got, want)
+		}
+		p.home.state.Apply(RaiseHorizon(p.home.state, p.home.now.Time()))
+		p.home.want("OUTCOME {a} "+id, said(errIDExpired))
 	}
 }

@@ -83,6 +83,46 @@ func (x *execution) hasTransfersFrom(tag []byte) (found bool) {
 	return found
 }
 
+// forgottenField, under refundKey, marks an entry whose transfers leave the outbox unsettled. A reader of format 9
+// sees only the key, and so takes them for refunded rather than done.
+var forgottenField = []byte{'f'}
+
+// ForgetTransfersFrom returns the effects that take some slots' oldest transfers out of the outbox and the escrow, with no outcome
+// and no refund, and whether more are left. It is for a chain that gives up its history of those slots, and with it the takes (C9).
+func ForgetTransfersFrom(state kv.Reader, slots view.Range) (_ kv.Batch, more bool) {
+	const maxBytes = 256 << 10 // of parcels; the effects are at most a few times as large
+	var numbers []Serial
+	size := 0
+	state.Fields(outboxKey, Serial(1).field(), func(field, stored []byte) bool {
+		args := parcelArgs(stored)
+		if !slots.Has(view.SlotOf(args[0])) {
+			return true
+		}
+		if own, _ := cutPart(args); size >= maxBytes && !own.awaitsVerdict() { // A payee's part never outlasts the one that it waits for.
+			more = true
+			return false
+		}
+		numbers, size = append(numbers, serialIn(field)), size+len(stored)
+		return true
+	})
+	x := beginWrite(state, kv.Turn{})
+	for _, number := range numbers {
+		p, _ := ParcelIn(state, number)
+		if t, err := newTransfer(p.args); err == nil {
+			if !x.isReleased(t) {
+				x.changeEscrow(t, -1)
+			}
+			if len(t.payees) > 0 {
+				x.draft.add(kv.Op{Kind: kv.Delete, Key: escrowKey, Field: familyOf(t.args).field(t.index)})
+			}
+		}
+		x.draft.add(kv.Op{Kind: kv.Delete, Key: outboxKey, Field: number.field()})
+		x.takeLabel(labelsKey, number.field())
+		x.draft.add(kv.Op{Kind: kv.Delete, Key: refundKey, Field: forgottenField})
+	}
+	return x.finishWrite(), more
+}
+
 // Parcel is a transfer in an outbox.
 type Parcel struct {
 	number Serial

@@ -16,15 +16,18 @@ func (r *Request) parseOutcome(args [][]byte) error {
 }
 
 // outcomeOf replies with what a repeat of the request would get, if that did not wait.
+// It also tells of a UUIDv7 that a restore has kept, though a repeat of that is refused (B4).
 func outcomeOf(x *execution, c call) result {
-	if expired(x.state, c.key()) {
+	if isForgotten(x.state, c.key()) {
 		return failure(errIDExpired)
 	}
 	asked := claimFor(c.key(), markOfKey(c.args[0]))
 	asked.routingKey = nonNil(c.args[0])
 	u := x.lookUp(&asked)
 	stored := u.receipt
-	if stored == nil {
+	if stored == nil && expired(x.state, c.key()) {
+		return failure(errIDExpired)
+	} else if stored == nil {
 		return null
 	} else if x.hides(c.key(), u) {
 		return failure(errOthersID)

@@ -178,7 +178,10 @@ func (c call) sights(yield func(sight) bool) (more bool) {
 	for _, key := range c.keys {
 		s := sight{key: key}
 		if c.byField {
-			s.names = c.args[1:] // The other words among them do no harm.
+			s.names = c.args[1:] // The other words among them do no harm to a write.
+		}
+		if c.byField && !c.write && c.spec.args == "kfff" { // FIELDS and a count
+			s.names = c.args[3:]
 		}
 		if key[0] == kv.SpaceData && !yield(s) {
 			return false

@@ -62,7 +62,7 @@ func (x *execution) copyKey(from, to []byte, replace bool) bool {
 	var fields kv.Batch // They cannot be written while they are being read.
 	x.state.Fields(from, []byte{fieldDeadline}, func(field, value []byte) bool {
 		x.countRead(len(field) + len(value))
-		if fields.Add(kv.Op{Kind: kv.Put, Key: to, Field: field, Value: value}); len(fields) > maxEffects {
+		if fields.Add(kv.Op{Kind: kv.Put, Key: to, Field: field, Value: value}); len(fields) > maxEffects+maxSpared {
 			x.fail(errWritesTooMuch)
 		}
 		return x.err == nil
@@ -70,6 +70,7 @@ func (x *execution) copyKey(from, to []byte, replace bool) bool {
 	members := 0
 	for op := range fields.Ops() {
 		if op.Field[0] != fieldDeadline {
+			x.spare(rankingBytes(op))
 			x.change(kv.Put, to, op.Field, op.Value)
 			members++
 		}
@@ -85,6 +86,16 @@ func (x *execution) copyKey(from, to []byte, replace bool) bool {
 		}
 	}
 	return true
+}
+
+// rankingBytes is what a row takes for a sorted set's order. A copy is spared those, so that it holds as many members as a plain set's.
+func rankingBytes(row kv.Op) int {
+	if isIndex(row.Field) {
+		return len(row.Key) + len(row.Field) + len(row.Value)
+	} else if keyType(row.Field[0]) == typeSorted {
+		return len(row.Value)
+	}
+	return 0
 }
 
 func moveCommand(x *execution, _ call) result {

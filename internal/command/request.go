@@ -21,6 +21,7 @@ import (
 type Request struct {
 	slot      view.Slot
 	needsNine bool
+	hasScript bool
 	unbound   bool     // see Unbound
 	excused   bool     // it has been put off for visiting too many members: see runWhenOverdue
 	keys      [][]byte // kv keys, which point into arena
@@ -67,7 +68,7 @@ func (r *Request) Parse(args [][]byte) error {
 	r.keys, r.arena, r.plain, r.txn.steps = r.keys[:0], r.arena[:0], plain{}, r.txn.steps[:0]
 
 	r.words, r.body, r.sink, r.excused, r.seed = len(args), nil, nil, false, rand.Uint64()
-	r.slot, r.sources, r.needsNine = 0, r.sources[:0], false // A script may have no key.
+	r.slot, r.sources, r.needsNine, r.hasScript = 0, r.sources[:0], false, false // A script may have no key.
 	r.user, r.unbound = nil, false
 	size := 0
 	for _, arg := range args {
@@ -206,6 +207,8 @@ func (r *Request) read(state kv.Reader, turn *kv.Turn, clock kv.Clock, p Protoco
 	}
 	if r.unbound {
 		out = AppendError(out, ErrUnbound.Error())
+	} else if clock != nil && x.seesStranded(r, clock.Stranded()) {
+		out = AppendError(out, errStranded.Error())
 	} else {
 		out = r.body.run(x, p, out)
 	}

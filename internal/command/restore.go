@@ -404,6 +404,8 @@ func SettlementIn(effects kv.Batch) (s Settled, found bool) {
 		switch {
 		case op.Kind == kv.Delete && bytes.Equal(op.Key, outboxKey):
 			s.Number, found = serialIn(op.Field), true
+		case bytes.Equal(op.Key, refundKey) && bytes.Equal(op.Field, forgottenField):
+			return Settled{}, false
 		case bytes.Equal(op.Key, refundKey):
 			s.Refunded = true
 		case found && isReceipt(op):

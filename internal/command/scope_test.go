@@ -115,3 +115,23 @@ func TestARestoredChainKeepsTenantsIDsApart(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherTenantsNamesDoNotCountAgainstAnExport(t *testing.T) {
+	d := newDB(t)
+	for i := range 5000 {
+		d.do("SET", fmt.Sprintf("t2:{p}%01000d", i), "1")
+	}
+	d.do("SET", "t1:{p}", "1")
+	one, _ := acl.Limited("one", "~t1:* +@all")
+	two, _ := acl.Limited("two", "~t2:* +@all")
+	for user, want := range map[*acl.User]string{one: "*1\r\n", two: "-" + errTooManyKeys.Error()} {
+		var r Request
+		if err := r.Parse(toArgs("TAGEXPORT", "{p}")); err != nil {
+			t.Fatal(err)
+		}
+		r.SetUser(user)
+		if got := string(r.Read(d.state, nil, RESP2, nil)); !strings.HasPrefix(got, want) {
+			t.Errorf("got %.100q, want %q", got, want)
+		}
+	}
+}

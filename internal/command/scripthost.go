@@ -22,11 +22,12 @@ const (
 
 //lint:file-ignore ST1005 The texts are Redis's.
 var (
-	errWriteInReadOnly = errors.New("ERR Write commands are not allowed from read-only scripts.")
-	errNotInScript     = errors.New("ERR This Redis command is not allowed from script")
-	errUndeclaredKey   = errors.New("ERR Script attempted to access a key that is not in KEYS, and shares no {hash tag} with one that is")
-	errUndeclaredRead  = errors.New("ERR Script attempted to access a key that is not in KEYS, which a read-only script cannot")
-	errCallReadsMuch   = script.Limit("ERR a script's command would read more than 8 MiB; use HSCAN or SSCAN")
+	errWriteInReadOnly  = errors.New("ERR Write commands are not allowed from read-only scripts.")
+	errNotInScript      = errors.New("ERR This Redis command is not allowed from script")
+	errUndeclaredKey    = errors.New("ERR Script attempted to access a key that is not in KEYS, and shares no {hash tag} with one that is")
+	errUndeclaredRead   = errors.New("ERR Script attempted to access a key that is not in KEYS, which a read-only script cannot")
+	errNoCommandToCheck = errors.New("ERR Invalid command passed to redis.acl_check_cmd()")
+	errCallReadsMuch    = script.Limit("ERR a script's command would read more than 8 MiB; use HSCAN or SSCAN")
 )
 
 // scriptHost runs a script's commands within its request's execution.
@@ -103,13 +104,36 @@ func timeOfDay(x *execution, _ call, _ Protocol, out []byte) []byte {
 	return AppendBulk(AppendBulk(AppendArray(out, 2), strconv.FormatInt(now/1000, 10)), strconv.FormatInt(now%1000*1000+x.turn.Micros, 10))
 }
 
-func (h *scriptHost) parse(words [][]byte) (c call, err error) {
-	s := lookup(words[0])
+func lookupInScript(name []byte) *spec {
+	s := lookup(name)
 	for i := 0; s == nil && i < len(scriptOnlySpecs); i++ {
-		if Is(words[0], scriptOnlySpecs[i].name) {
+		if Is(name, scriptOnlySpecs[i].name) {
 			s = &scriptOnlySpecs[i]
 		}
 	}
+	return s
+}
+
+// Permits knows only the commands that a script can run.
+func (h *scriptHost) Permits(words [][]byte) (bool, error) {
+	s := lookupInScript(words[0])
+	if s == nil || s.script || s.wholeTag {
+		return false, errNoCommandToCheck
+	}
+	c, err := h.parseAs(s, words)
+	if isLimit(err) {
+		return false, script.Limit(err.Error())
+	}
+	return err == nil && h.permit(c) == nil, err
+}
+
+func (h *scriptHost) parseAs(s *spec, words [][]byte) (call, error) {
+	h.parser.keys, h.parser.arena = h.parser.keys[:0], h.parser.arena[:0]
+	return h.parser.parseCall(s, words[1:])
+}
+
+func (h *scriptHost) parse(words [][]byte) (c call, err error) {
+	s := lookupInScript(words[0])
 	switch {
 	case s == nil && MayQueue(words[0]), s != nil && (s.script || s.wholeTag):
 		return c, errNotInScript
@@ -118,8 +142,7 @@ func (h *scriptHost) parse(words [][]byte) (c call, err error) {
 	case s.write && !h.script.write:
 		return c, errWriteInReadOnly
 	}
-	h.parser.keys, h.parser.arena = h.parser.keys[:0], h.parser.arena[:0]
-	if c, err = h.parser.parseCall(s, words[1:]); err != nil {
+	if c, err = h.parseAs(s, words); err != nil {
 		return c, err
 	}
 	if err := h.permit(c); err != nil {

@@ -87,14 +87,16 @@ func tagScan(x *execution, c call, _ Protocol, out []byte) []byte {
 // tagExport replies with the commands that would build the tag's keys anew, as they are at one instant.
 func tagExport(x *execution, c call, _ Protocol, out []byte) []byte {
 	var keys [][]byte
-	size := 0
+	size, passed := 0, 0 // of the user's names, and of all
 	x.tagKeys(tagOf(c.key()), 0, func(key []byte) bool {
 		if x.mayRead(key) {
 			keys = append(keys, bytes.Clone(key))
+			size += len(key)
 		}
-		if size += len(key); size > maxPageSize {
+		passed += len(key)
+		if size > maxPageSize {
 			x.fail(errTooManyKeys)
-		} else if size > pieceSize {
+		} else if passed > pieceSize {
 			x.takeLong()
 		}
 		return x.err == nil

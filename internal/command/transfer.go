@@ -205,7 +205,7 @@ func (x *execution) deliver(t *transfer) result {
 		return failure(settledAs(x.state, route, t))
 	}
 	if !decided {
-		first := x.runHalf(func() error { return x.runAway(t) }, outcomeDone)
+		first := x.runHalf(func() error { return x.runAwayOnce(t) }, outcomeDone)
 		if first.is(failure(ErrInEscrow)) { // The courier will try again.
 			return first
 		}
@@ -306,7 +306,7 @@ func (x *execution) end(t *transfer) {
 	} else {
 		x.notePart(t, "SETTLED")
 	}
-	if last && !expired(x.state, t.receiptKey) {
+	if last && !isForgotten(x.state, t.receiptKey) {
 		x.putOutcome(t, x.lookUp(&t.claim).field, verdict)
 	} else if !t.outcome.is(outcomeDone) { // With no receipt, nothing else in the entry would show that.
 		x.draft.add(kv.Op{Kind: kv.Delete, Key: refundKey})

@@ -179,7 +179,7 @@ func (x *execution) runSteps(t *txn, listing int) receipt {
 	before := x.savepoint()
 	x.outcome = t.startReceipt(x.outcome[:0], x.state)
 	start := len(x.outcome)
-	if x.draft.size()+start+listing > x.writeLimit {
+	if x.written()+start+listing > x.writeLimit {
 		x.fail(errWritesTooMuch)
 		return nil
 	}

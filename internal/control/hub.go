@@ -45,7 +45,8 @@ type Hub struct {
 	term               uint64 // the term in which this manager leads, or 0
 	intro              intro
 	feed               feed
-	updates            map[updateKind][]byte // encoded messages
+	recalled           map[string]view.NodeInfo // see Recall
+	updates            map[updateKind][]byte    // encoded messages
 	subscribers        map[string]*subscriber
 	heard              map[string]Heard
 	owesReport         map[string]time.Time // since when, for each node that has opened a stream in this manager's last term as leader and not reported since
@@ -110,6 +111,13 @@ func (h *Hub) Introduce(moved []string) {
 
 // Process tells this run of the manager from every other.
 func (h *Hub) Process() uint64 { return h.intro.Process }
+
+// Recall gives the nodes that the manager's folder has, by name. They stand for those of the first map until that comes.
+func (h *Hub) Recall(nodes map[string]view.NodeInfo) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.recalled = nodes
+}
 
 // Belong says which cluster the manager runs, as soon as it knows, and drops the nodes of others (I1).
 func (h *Hub) Belong(cluster string) {

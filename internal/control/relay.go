@@ -25,7 +25,7 @@ func (s *Session) FetchMap(conn net.Conn) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.take(u, nil)
+	return s.take(u, intro{})
 }
 
 // ServeMap is the other side of FetchMap. Both nodes must have a map.

@@ -70,6 +70,7 @@ type Session struct {
 	latest     *view.Map
 	halted     bool     // a manager has raised M4's alarm, which latest may not have
 	doubted    []string // addresses that are left out of the maps delivered (I8); replaced, never changed
+	returned   bool     // see intro
 	hello      hello
 	report     *encodedReport // the newest
 	reportAt   time.Time      // when that was finished
@@ -135,6 +136,13 @@ func (s *Session) HasLeader() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.leader != nil
+}
+
+// LostFolder reports whether the node came with an empty folder, in the place of one that had another. It knows from the first map on.
+func (s *Session) LostFolder() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.returned
 }
 
 // AwaitNoLeader waits while the node has a leader, and reports whether ctx goes on. Only one goroutine may call it.
@@ -318,7 +326,7 @@ func (s *Session) receive(from *link, message fromManager) error {
 		return errStranger
 	}
 	if u := message.Update; u != nil {
-		if err := s.take(u, from.intro.Doubted); err != nil {
+		if err := s.take(u, from.intro); err != nil {
 			return err
 		}
 		sent := u.Map.History()
@@ -341,8 +349,8 @@ func (s *Session) receive(from *link, message fromManager) error {
 	return nil
 }
 
-// take moves to an update's map, if that is newer and may be followed. The doubts count only with a first map. The caller holds the lock.
-func (s *Session) take(u *update, doubted []string) error {
+// take moves to an update's map, if that is newer and may be followed. The intro counts only with a first map. The caller holds the lock.
+func (s *Session) take(u *update, from intro) error {
 	if err := s.checkCluster(u.Map.Settings.Cluster); err != nil {
 		return err
 	}
@@ -354,7 +362,7 @@ func (s *Session) take(u *update, doubted []string) error {
 		return err
 	}
 	if s.latest == nil {
-		s.doubted = doubted
+		s.doubted, s.returned = from.Doubted, from.Returned
 	}
 	next.Index(s.latest)
 	s.latest = next

@@ -134,6 +134,33 @@ func heardFrom(hub *Hub, addr string, term uint64) func() bool {
 }
 
 // M4: managers on old disks have passed the version that the node knew before it restarted.
+func TestAnEmptyNodeIsToldThatItTakesAKnownNameOrAddress(t *testing.T) {
+	for known, want := range map[view.NodeInfo]bool{{Name: "n1", Addr: "b:1"}: true, {Name: "n2", Addr: "a:1"}: true, {Name: "n2", Addr: "b:1"}: false} {
+		for _, beforeTheMap := range []bool{false, true} {
+			hub, addr := newTestHub(t, nil)
+			m := newMap("ours")
+			m.Nodes = map[string]view.NodeInfo{known.Name: known}
+			if beforeTheMap {
+				hub.Recall(m.Nodes)
+			} else {
+				hub.Publish(m)
+			}
+			hub.Lead(1)
+			session, _ := run(t, nodeAt("a:1"), addr)
+			eventually(t, "it reports", heardFrom(hub, "a:1", 1))
+			hub.Publish(m)
+			eventually(t, "it has a map", func() bool {
+				session.mu.Lock()
+				defer session.mu.Unlock()
+				return session.latest != nil
+			})
+			if session.LostFolder() != want {
+				t.Errorf("beside %+v, with beforeTheMap %v, it is not %v", known, beforeTheMap, want)
+			}
+		}
+	}
+}
+
 func TestARestartedNodeIgnoresAForkedMap(t *testing.T) {
 	dir, delivered := t.TempDir(), make(chan uint64, 10)
 	connect := func(version uint64, timelines ...view.Timeline) (hub *Hub, stop func()) {

@@ -27,6 +27,7 @@ type subscriber struct {
 
 	spoke, answered             time.Time
 	watch, introduced, reported bool
+	returned                    bool   // see intro
 	version                     uint64 // the newest map that the node has or was sent
 	question, confirmed, denied uint64
 	nearby                      []nearbyQuestion // unanswered, oldest first
@@ -112,12 +113,27 @@ func (h *Hub) tryAdmit(sub *subscriber, arrived time.Time) (bool, error) {
 		}
 		old.stream.Close()
 	}
+	sub.returned = sub.Cluster == "" && h.knows(sub.Node) // Its report comes later, so this process has not made itself known.
 	h.subscribers[sub.Node.Name] = sub
 	if _, owes := h.owesReport[sub.Node.Name]; !owes && h.term != 0 {
 		h.owesReport[sub.Node.Name] = time.Now()
 	}
 	sub.due.Wake()
 	return true, nil
+}
+
+// knows reports whether the cluster has a node of that name or at that address, which is all that a client's map says of it.
+func (h *Hub) knows(node view.NodeInfo) bool {
+	nodes := h.recalled
+	if h.feed.latest != nil {
+		nodes = h.feed.latest.Nodes
+	}
+	for name, known := range nodes {
+		if name == node.Name || known.Addr == node.Addr {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *Hub) checkCluster(node, cluster string) error {
@@ -217,6 +233,7 @@ func (h *Hub) compose(sub *subscriber) (lines [][]byte) {
 		}
 		if !sub.introduced {
 			message.Intro = new(h.intro)
+			message.Intro.Returned = sub.returned
 			if sub.Doubtless {
 				message.Intro.Doubted = nil
 			}

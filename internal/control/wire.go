@@ -118,6 +118,8 @@ type intro struct {
 	Region string `json:"region,omitempty"`
 	// Doubted lists, in order, the addresses in its map that may be another cluster's (I8).
 	Doubted []string `json:"doubted,omitempty"`
+	// Returned says that the node has come with an empty folder, under a name or at an address that the cluster already had.
+	Returned bool `json:"returned,omitempty"`
 	// Patches says that it takes partial reports. The release before format 9 does not.
 	Patches bool `json:"patches,omitempty"`
 	// Knows is the newest format that its release knows. Releases up to the first of format 9 leave it out.

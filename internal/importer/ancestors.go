@@ -34,10 +34,3 @@ func (src *source) ancestorKeptAll(ctx context.Context, options rueidis.ClientOp
 	}
 	return !then.Allowed
 }
-
-// noteLoss records that keys may have been lost since this look.
-func (now lineage) noteLoss() {
-	for i := range now {
-		now[i].Lost = true
-	}
-}

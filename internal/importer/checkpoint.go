@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -50,8 +51,8 @@ type progress struct {
 }
 
 type sourceRead struct {
-	Lineage lineage `json:"lineage"`
-	Keys    int64   `json:"keys"`
+	sighting
+	Keys int64 `json:"keys"`
 }
 
 // partial is a large key of which the target may have a part.
@@ -126,7 +127,15 @@ func (c *checkpoint) load(j job) (resumed bool, err error) {
 	if resumed = c.job == j && len(c.Cursors)+len(c.Partial) > 0; !resumed {
 		c.progress = progress{job: j, Read: c.Read, Cursors: map[string]uint64{}, Partial: c.Partial}
 	}
-	return resumed, c.list.Truncate(c.ListBytes)
+	return resumed, nil
+}
+
+// begin makes what was loaded the folder's job, and cuts the list back to match. A run that gives up before then leaves both as they were.
+func (c *checkpoint) begin() error {
+	if err := c.save(); err != nil {
+		return err
+	}
+	return c.list.Truncate(c.ListBytes)
 }
 
 // startOver has the next run read everything again. The list stays until then.
@@ -144,6 +153,37 @@ func (c *checkpoint) save() error {
 		return err
 	}
 	return durable.ReplaceFile(c.path, data)
+}
+
+// noteLoss records that no source continues the one that is being read.
+func (c *checkpoint) noteLoss() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Read.Lineage.noteLoss()
+	return c.save()
+}
+
+// noteLossInFile is noteLoss for a run that gives up before it has begun. It leaves the stored progress as it is, whatever job was loaded.
+func (c *checkpoint) noteLossInFile(isLostSince func(sighting) bool) error {
+	stored := &checkpoint{path: c.path}
+	data, err := os.ReadFile(c.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err = cmp.Or(err, json.Unmarshal(data, &stored.progress)); err != nil || stored.Read == nil || !isLostSince(stored.Read.sighting) {
+		return err
+	}
+	return stored.noteLoss()
+}
+
+func always(sighting) bool { return true }
+
+func noteLossIn(dir string, isLostSince func(sighting) bool) error {
+	c, err := lockCheckpoint(dir)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	return c.noteLossInFile(isLostSince)
 }
 
 func (c *checkpoint) cursor(addr string) (cursor uint64, done bool) {

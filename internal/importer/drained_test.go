@@ -32,7 +32,7 @@ func TestOnlyAMasterThatHandedOverItsKeysNeedsNoHeir(t *testing.T) {
 			if handsOver {
 				s.run(small, "MIGRATE "+s.host+" 6380 bag 0 60000")
 			}
-			s.run(s.redis, setSlot("NODE", s.redis), "INCR wallet")
+			s.run(s.redis, setSlot("NODE", s.redis))
 			if handsOver {
 				s.follow().reach(Safe)
 				s.expectInPicket(s.dump(s.redis))

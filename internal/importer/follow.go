@@ -96,9 +96,6 @@ func (f *follower) keepFollowing(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		if errors.Is(err, errEvicted) {
-			err = cmp.Or(f.origin.noteBreak(), err)
-		}
 		if ctx.Err() != nil { // Its last look has taken too long.
 			f.board.update(func(s *Status) { s.State = min(s.State, Following) })
 			return nil

@@ -274,7 +274,8 @@ func TestAFollowerGoesThroughAResharding(t *testing.T) {
 	s.expectInPicket(before)
 	s.run(receiver, setSlot("NODE", receiver), "DEL {ann}a", "INCR {ann}b")
 	s.run(s.redis, setSlot("NODE", receiver))
-	f.reach(Safe)
+	s.SameSource = f.expectUnproved(before)
+	s.follow().reach(Safe)
 	s.expectInPicket(s.dump(s.redis, receiver))
 }
 

@@ -3,8 +3,10 @@ package importer
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -72,29 +74,51 @@ func (d *difference) dropRetimedFields(txn *client.Txn, names []string) {
 	}
 }
 
-// scriptSupport asks Picket once, at the first key that needs a script.
-type scriptSupport struct {
-	mu             sync.Mutex
-	known, refused bool
+// changesTimedField reports whether its guards need a script.
+func (d *difference) changesTimedField() bool {
+	if d.held == nil || d.held.kind != collectionKinds["hash"] {
+		return false
+	} else if d.anew {
+		return len(d.held.timedFields()) > 0
+	}
+	return slices.ContainsFunc(slices.Concat(d.put, d.surplus), func(name string) bool {
+		m, found := d.held.members[name]
+		return found && m.deadline != noDeadline
+	})
 }
 
-func (s *scriptSupport) areRefused(ctx context.Context, o *Options, held *contents) (bool, error) {
-	if len(held.timedFields()) == 0 {
+// errRunningOut puts a key off until Picket has dropped the fields that are due. The key then needs no script.
+var errRunningOut = errors.New("a field is running out")
+
+// scriptSupport asks Picket once, at the first key that needs a script.
+type scriptSupport struct {
+	mu      sync.Mutex
+	known   bool
+	refusal error
+}
+
+// areRefused fails if they are, unless the user has asked to overwrite what clients write.
+func (s *scriptSupport) areRefused(ctx context.Context, o *Options, d *difference) (bool, error) {
+	if !d.changesTimedField() {
 		return false, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.known {
-		err := commit(ctx, o.Target, client.NewTxn().Eval(dropRetimed, []string{held.key}))
-		if s.refused = errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrInvalid); s.refused {
-			o.Notice("Picket runs no script for this import (" + err.Error() + "). If a client there moves a field's deadline " +
-				"just as the import changes that field, the move is lost.")
-		} else if err != nil {
+		err := commit(ctx, o.Target, client.NewTxn().Eval(dropRetimed, []string{d.key}))
+		if err != nil && !errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrInvalid) {
 			return false, err
 		}
-		s.known = true
+		s.known, s.refusal = true, err
 	}
-	return s.refused, nil
+	if s.refusal != nil && !o.Replace {
+		if soon := time.Now().Add(clockLeeway).UnixMilli(); !differenceOf(d.key, d.held.at(soon), d.wanted.at(soon)).changesTimedField() {
+			return true, errRunningOut
+		}
+		return true, refuse("a field of %.100q that has a deadline must change, and only a script can make sure that no client has moved that deadline; "+
+			"Picket runs none for this import (%v). Let its user run EVAL, after `picket upgrade` if need be, or give --replace", d.key, s.refusal)
+	}
+	return s.refusal != nil, nil
 }
 
 // requireAll comes between the check of a key's count of members and its deletion.

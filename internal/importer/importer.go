@@ -3,6 +3,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -114,13 +115,19 @@ type Result struct {
 const pageKeys = 1000
 
 // Run copies every key. After an error, or if ctx ends, another Run with the same options carries on.
-func Run(ctx context.Context, o Options) (_ *Result, err error) {
+func Run(ctx context.Context, o Options) (*Result, error) {
 	o.setDefaults()
 	source, err := openCaughtUp(ctx, o.Source)
+	if isSignOfLoss(err) || errors.Is(err, errNoHeadroom) { // A full Redis may be evicting, and an heir would not tell.
+		err = cmp.Or(noteLossIn(o.Dir, always), err)
+	}
 	if err != nil {
 		return nil, o.unreachable(err)
 	}
 	defer source.close()
+	if err := noteLossIn(o.Dir, source.showsLossSince); err != nil { // This run may end while it waits for Picket.
+		return nil, err
+	}
 	j, err := o.job(ctx)
 	if err != nil {
 		return nil, err
@@ -131,16 +138,18 @@ func Run(ctx context.Context, o Options) (_ *Result, err error) {
 		return nil, err
 	}
 	defer saved.close()
-	if earlier := saved.Read; earlier != nil && source.keys < earlier.Keys && !o.takesForSame(ctx, source, earlier.Lineage) {
-		return nil, o.unproved(source, fmt.Sprintf("it has %d keys where the unfinished import found %d", source.keys, earlier.Keys))
+	earlier := cmp.Or(saved.Read, new(sourceRead))
+	if source.keys < earlier.Keys && !o.takesForSame(ctx, source, earlier.sighting, earlier.Lineage) {
+		return nil, cmp.Or(saved.noteLossInFile(always), o.unproved(source, fmt.Sprintf("it has %d keys where the unfinished import found %d", source.keys, earlier.Keys)))
 	}
-	saved.Read = &sourceRead{source.lineage, source.keys}
-	defer func() {
-		if errors.Is(err, errEvicted) {
-			saved.Read.Lineage.noteLoss()
-			err = errors.Join(err, saved.save())
-		}
-	}()
+	saved.Read = &sourceRead{sighting{Lineage: slices.Clone(source.lineage), Holdings: source.holdings}, source.keys}
+	source.reportLossTo(saved.noteLoss)
+	if len(source.holdings) > 0 {
+		saved.Read.noteStandbys(ctx, o.Source, source, earlier.sighting, nil)
+	}
+	if err := saved.Read.noteBystanders(ctx, o.Source, source, earlier.sighting); err != nil {
+		return nil, o.unreachable(err)
+	}
 
 	if err := o.checkNames(ctx, source); err != nil {
 		return nil, err
@@ -162,7 +171,7 @@ func Run(ctx context.Context, o Options) (_ *Result, err error) {
 		return nil, err
 	}
 
-	if err := o.checkStill(ctx, source); errors.Is(err, errSourceChanged) || errors.Is(err, errOpenSlot) || errors.Is(err, errEvicted) || errors.As(err, new(Refusal)) {
+	if err := o.checkStill(ctx, source, saved); errors.Is(err, errSourceChanged) || errors.Is(err, errOpenSlot) || errors.Is(err, errEvicted) || errors.As(err, new(Refusal)) {
 		return nil, errors.Join(err, saved.startOver())
 	} else if err != nil {
 		return nil, fmt.Errorf("reaching the source: %w", err)
@@ -171,12 +180,17 @@ func Run(ctx context.Context, o Options) (_ *Result, err error) {
 }
 
 // checkStill fails unless the source has stood still since it was opened.
-func (o *Options) checkStill(ctx context.Context, src *source) error {
+func (o *Options) checkStill(ctx context.Context, src *source, saved *checkpoint) error {
 	now, err := openCaughtUp(ctx, o.Source)
+	if err == nil {
+		now.close()
+	}
+	if isSignOfLoss(err) || err == nil && now.showsLossSince(saved.Read.sighting) {
+		err = cmp.Or(saved.noteLoss(), err)
+	}
 	if err != nil {
 		return err
 	}
-	now.close()
 	if err = src.checkUnchanged(now); err == nil && now.writesBefore != src.writesBefore && !o.OtherWriters {
 		return refuse("the source was written to during the import, so keys may be missing or stale, and Picket may have keys " +
 			"that the source has deleted. No later run removes those, even with --replace. So delete the imported keys in Picket, and then " +
@@ -189,6 +203,8 @@ func (o *Options) checkStill(ctx context.Context, src *source) error {
 func (r *run) begin(ctx context.Context) error {
 	if err := r.picket.findNodes(ctx); err != nil {
 		return fmt.Errorf("reaching Picket: %w", err)
+	} else if err := r.checkpoint.begin(); err != nil {
+		return err
 	} else if err := r.forgetUnsent(ctx); err != nil {
 		return fmt.Errorf("reaching Picket: %w", err)
 	}
@@ -210,11 +226,24 @@ func (r *run) end(ctx context.Context, result *Result) (*Result, error) {
 func clusterOf(ctx context.Context, target *client.Client) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	cursors, err := target.Cursors(ctx, client.Newest)
+	chains, err := target.Cursors(ctx, client.Oldest)
 	if err != nil {
 		return "", err
 	}
-	return stampOf(string(cursors[0])), nil
+	// Cursors(Newest) would wait for a pause between moves, so that its cursors fit together.
+	cursors := slices.Repeat([]client.Cursor{client.Newest}, len(chains))
+	found, stamp := errors.New("chain 0 has answered"), ""
+	err = target.Follow(ctx, cursors, func(page client.Page) error {
+		if page.Chain != 0 {
+			return nil
+		}
+		stamp = stampOf(string(page.Cursor))
+		return found
+	})
+	if err != found {
+		return "", err
+	}
+	return stamp, nil
 }
 
 func stampOf(cursor string) string { return cursor[strings.LastIndexByte(cursor, '-')+1:] }

@@ -553,17 +553,16 @@ func TestASlotsMoveThatWasTakenBackHidesNoKey(t *testing.T) {
 		return from.Do(ctx, append([]any{"MIGRATE", s.host, port, "", 0, 5000, "KEYS"}, moved...)...).Err()
 	}
 
-	interrupted, interrupt := context.WithCancel(ctx)
 	first := s.Options
 	first.Progress = func(more, _ int64) {
 		if more > 0 {
-			interrupt()
+			t.Error("a page was taken while keys were away")
 			return
 		}
 		must(t, receiver.Do(ctx, "CLUSTER", "SETSLOT", slot, "IMPORTING", s.redis.Do(ctx, "CLUSTER", "MYID").Val()).Err())
 		must(t, move(s.redis, "6381"))
 	}
-	if _, err := Run(interrupted, first); !errors.Is(err, context.Canceled) {
+	if _, err := Run(ctx, first); !errors.Is(err, errSourceChanged) {
 		t.Fatalf("the first run ended with %v", err)
 	}
 	must(t, errors.Join(move(receiver, "6380"), receiver.Do(ctx, "CLUSTER", "SETSLOT", slot, "STABLE").Err()))

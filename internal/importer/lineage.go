@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // An address says nothing of the data behind it: another Redis may answer there, or the same one with an empty or old
@@ -110,51 +108,41 @@ func (now lineage) continues(then lineage) bool {
 	return len(then) > 0
 }
 
-// id is how the user vouches for a source. It changes with each restart, failover or eviction, so their word covers no later loss.
-func (now lineage) id() string {
+// id is how the user vouches for a source. It changes with each restart, failover, eviction or move of a slot,
+// so their word covers no later loss.
+func (src *source) id() string {
 	sum := xxhash.New()
-	for _, h := range now {
-		fmt.Fprintln(sum, h.Process, h.Stream, h.Evicted, h.Since, h.Seal)
+	for _, h := range src.lineage {
+		fmt.Fprintln(sum, h.Process, h.Stream, h.Evicted, h.Since, h.Seal, src.holdings[h.Process])
 	}
 	return fmt.Sprintf("%016x", sum.Sum64())
 }
 
-func (o *Options) takesForSame(ctx context.Context, src *source, earlier lineage) bool {
-	return o.SameSource == src.lineage.id() || src.lineage.continues(earlier) && src.ancestorsKeptAll(ctx, o.Source, earlier)
+func (o *Options) takesForSame(ctx context.Context, src *source, then sighting, earlier lineage) bool {
+	return o.SameSource == src.id() || src.lineage.continues(earlier) && then.keptSlots(src) &&
+		src.ancestorsKeptAll(ctx, o.Source, earlier) && then.bystandersKeptOut(ctx, o.Source, src)
 }
 
 func (o *Options) unproved(src *source, difference string) error {
-	return refuse("the source may not be the one that %s is of: it is another Redis, or has restarted, evicted keys or reset its count of those, lost a master or lost writes in a failover, "+
-		"or an earlier run has met such a source; and %s. If its data is the right one, run this again with --same-source %s. For another Redis, or to keep what only Picket has, use another --dir",
-		o.Dir, difference, src.lineage.id())
+	return refuse("the source may not be the one that %s is of: it is another Redis, or has restarted, evicted keys or reset its count of those, lost a master, lost writes in a failover, "+
+		"or moved slots, perhaps without their keys, or an earlier run has met such a source; and %s. If its data is the right one, and no slots are still to move, run this again with --same-source %s. For another Redis, or to keep what only Picket has, use another --dir",
+		o.Dir, difference, src.id())
 }
 
 // prove fails unless a key that the source lacks has been deleted by a client, or has run out.
 // Redis forgets what speaks against it, so a lineage that has once failed proves nothing in a later run.
 func (f *follower) prove(ctx context.Context, src *source) error {
-	if f.SameSource == src.lineage.id() {
+	if f.takesForSame(ctx, src, f.origin.last, f.origin.owed(src)) {
 		return nil
 	}
-	earlier := f.origin.owed(ctx, src)
-	if !f.takesForSame(ctx, src, earlier) {
-		if err := f.origin.noteBreak(); err != nil {
-			return err
-		}
-		return f.proveByKeys(ctx, src, func(string) bool { return false })
+	if err := f.origin.noteBreak(); err != nil {
+		return err
 	}
-	doubted := f.origin.doubtedSlots(src, earlier)
-	if len(doubted) == 0 {
-		return nil
-	}
-	err := f.proveByKeys(ctx, src, func(key string) bool { return !doubted[view.SlotOf([]byte(key))] })
-	if errors.As(err, new(Refusal)) {
-		return errors.Join(err, f.origin.noteBreak())
-	}
-	return err
+	return f.proveByKeys(ctx, src)
 }
 
-// proveByKeys fails unless the source has every key that was brought, as it was brought, but for what has run out or is proved already.
-func (f *follower) proveByKeys(ctx context.Context, src *source, isProved func(key string) bool) error {
+// proveByKeys fails unless the source has every key that was brought, as it was brought, but for what has run out.
+func (f *follower) proveByKeys(ctx context.Context, src *source) error {
 	f.board.update(func(s *Status) { s.State, s.Compared, s.Total = Comparing, 0, src.keys })
 	room, fromLedger := newRoom(f.Parallel), pass{id: rand.Uint64(), ledger: f.ledger, row: row(rowRecord, "")}
 	for !fromLedger.isOver() {
@@ -162,7 +150,6 @@ func (f *follower) proveByKeys(ctx context.Context, src *source, isProved func(k
 		if err != nil {
 			return err
 		}
-		keys = slices.DeleteFunc(keys, isProved)
 		slices.SortFunc(keys, func(a, b string) int { return strings.Compare(src.shardOf(a).addr, src.shardOf(b).addr) })
 		err = room.each(len(keys), func(start, end int) func(int, *place) error {
 			firsts := src.beginReads(ctx, keys[start:end])

@@ -99,7 +99,7 @@ func (m *mirror) do(ctx context.Context, all chores) error {
 		return func(i int, p *place) error {
 			err := m.compare(ctx, list[i], p, wanted[i-start], held[i-start])
 			list[i].done = err == nil
-			if errors.Is(err, errRetyped) || errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrWrongType) {
+			if errors.Is(err, errRetyped) || errors.Is(err, errRunningOut) || errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrWrongType) {
 				return nil
 			}
 			return err
@@ -276,7 +276,7 @@ func (m *mirror) write(ctx context.Context, c *chore, d *difference) (err error)
 		}
 		d = differenceOf(d.key, remnant, d.wanted)
 	}
-	if d.scriptless, err = m.scripts.areRefused(ctx, m.Options, d.held); err != nil {
+	if d.scriptless, err = m.scripts.areRefused(ctx, m.Options, d); err != nil {
 		return err
 	}
 	intent := record{exists: true, from: c.from[0], claim: brought, after: d.held.imprint(), timed: string(d.timedFields())}

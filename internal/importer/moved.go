@@ -1,58 +1,96 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
 
+	"github.com/redis/rueidis"
+
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
-// An heir answers only for the keys that its ancestor had at the last look. A key that has moved since may have been
-// with any master, so each must answer for all the time in between.
+// A master that loses a slot drops whatever keys it has not migrated, and that looks just like a client's DEL. The slot
+// may then come back, and Redis does not tell which slots a command was for. So a cluster's lineage proves something only
+// while no master has been given a slot at all. Each read ends with that question, and so does each look.
 
-// doubtedSlots returns the slots that have moved since the last look, unless no master can have lost their keys.
-// earlier are the masters of that look.
-func (o *origin) doubtedSlots(src *source, earlier lineage) map[view.Slot]bool {
-	if src.nodes == nil {
+// holding is one look at a master of a cluster.
+type holding struct {
+	Slots []string `json:"slots"`
+	tenure
+}
+
+// tenure changes whenever a node is given a slot. Before Redis 7 it misses a move that has no key and no new epoch.
+type tenure struct {
+	Epoch int64 `json:"epoch,omitempty"`
+	// Assignments counts its calls of CLUSTER SETSLOT, and Fillings those that give slots to a new or emptied node.
+	Assignments int64 `json:"assignments,omitempty"`
+	Fillings    int64 `json:"fillings,omitempty"`
+	// Arrivals counts the keys that were migrated to it. A move that is abandoned strands them.
+	Arrivals int64 `json:"arrivals,omitempty"`
+	// Departures counts its calls of MIGRATE. Even one that fails may have moved some keys.
+	Departures int64 `json:"departures,omitempty"`
+	// Since is as in evictions.
+	Since string `json:"since,omitempty"`
+}
+
+// tenureIn takes INFO's commandstats.
+func tenureIn(stats map[string]string, epoch string) tenure {
+	calls := func(name string) int64 {
+		counts := parseFields(stats["cmdstat_"+name])
+		return integer(counts["calls"]) - integer(counts["failed_calls"])
+	}
+	return tenure{Epoch: integer(epoch), Assignments: calls("cluster|setslot"), Arrivals: calls("restore-asking"),
+		Departures: integer(parseFields(stats["cmdstat_migrate"])["calls"]),
+		Fillings:   calls("cluster|addslots") + calls("cluster|addslotsrange") + calls("cluster|reset"), Since: evictionsIn(stats).Since}
+}
+
+var askTenure = [][]string{{"CLUSTER", "NODES"}, {"INFO", "commandstats"}}
+
+// expect takes the replies to askTenure.
+func (then tenure) expect(replies []rueidis.RedisResult) error {
+	epoch, isMaster, err := parseEpoch(replies[0])
+	stats, statsErr := parseInfo(replies[1])
+	if err = cmp.Or(err, statsErr); err != nil {
+		return err
+	}
+	switch now := tenureIn(stats, epoch); {
+	case now == then:
 		return nil
+	case !isMaster && now.hasCountsOf(then): // A replica shows its master's epoch.
+		return errSourceChanged
 	}
-	allKept := !slices.ContainsFunc(src.lineage, func(now history) bool { return !o.hasKeptAll(src, now, earlier) })
-	unsent, moved := o.slotsOfIdleGivers(src), map[view.Slot]bool{}
-	for _, now := range src.lineage {
-		var had [view.SlotCount]bool
-		if i := slices.IndexFunc(earlier, now.continues); i >= 0 {
-			for slot := range slotsIn(o.last.Holdings[earlier[i].Process].Slots) {
-				had[slot] = true
-			}
-		}
-		for slot := range slotsIn(src.holdings[now.Process].Slots) {
-			if !had[slot] && (!allKept || unsent[slot]) {
-				moved[slot] = true
-			}
-		}
-	}
-	return moved
+	return errMoved
 }
 
-// slotsOfIdleGivers marks the earlier slots of each master that has sent no keys since. If it has lost such a slot, it has dropped the keys.
-func (o *origin) slotsOfIdleGivers(src *source) (unsent [view.SlotCount]bool) {
-	for process, then := range o.last.Holdings {
-		if now, isMaster := src.holdings[process]; isMaster && now.Migrations <= then.Migrations && !now.sendsLater {
-			for slot := range slotsIn(then.Slots) {
-				unsent[slot] = true
-			}
-		}
-	}
-	return unsent
+func (now tenure) hasCountsOf(then tenure) bool {
+	then.Epoch = now.Epoch
+	return now == then
 }
 
-// hasKeptAll reports whether a master has been one, in one process and with no eviction, ever since the last look.
-func (o *origin) hasKeptAll(src *source, now history, earlier lineage) bool {
-	if i := slices.IndexFunc(earlier, now.continues); i >= 0 {
-		return now.Process == earlier[i].Process
+func (now holding) equal(then holding) bool {
+	return now.tenure == then.tenure && slices.Equal(now.Slots, then.Slots)
+}
+
+// keptSlots reports whether every slot has stayed with its master since this look, or has passed to an heir by a failover alone.
+func (then sighting) keptSlots(src *source) bool {
+	if len(src.holdings) == 0 {
+		return true
 	}
-	return o.wasSpare(now) || now.stayedMasterSince(history{}) && now.noneEver() && src.holdings[now.Process].startedBy.Before(o.last.At)
+	return !slices.ContainsFunc(src.lineage, func(master history) bool { return !then.keptBy(master, src.holdings[master.Process]) })
+}
+
+func (then sighting) keptBy(master history, now holding) bool {
+	if held, wasMaster := then.Holdings[master.Process]; wasMaster {
+		wasReset := func(h history) bool { return h.Process == master.Process && master.wasResetSince(h.evictions) }
+		return now.equal(held) && !slices.ContainsFunc(then.Lineage, wasReset)
+	}
+	// CLUSTER RESET empties a replica and leaves its history. But only a failover gives it slots with no command, under a new epoch.
+	return now.hasCountsOf(then.Standbys[master.Process]) && slices.ContainsFunc(then.Lineage, func(ancestor history) bool {
+		held := then.Holdings[ancestor.Process]
+		return master.continues(ancestor) && slices.Equal(now.Slots, held.Slots) && now.Epoch > held.Epoch
+	})
 }
 
 // slotsIn takes ranges such as "0-8191".

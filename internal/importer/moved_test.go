@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 )
@@ -18,8 +17,7 @@ func TestANewMasterDeletesOnlyWhatClientsHaveDeleted(t *testing.T) {
 			s.run(s.redis, "CLUSTER ADDSLOTSRANGE 0 16383", "CLUSTER SET-CONFIG-EPOCH 1", "CLUSTER MEET "+s.host+" 6381")
 			for _, r := range []*redis.Client{s.redis, added} {
 				s.await(func() bool {
-					return strings.Contains(r.ClusterInfo(ctx).Val(), "cluster_state:ok") && strings.Count(r.ClusterNodes(ctx).Val(), "master") == 2 &&
-						integer(r.InfoMap(ctx).Item("Server", "uptime_in_seconds")) > 10
+					return strings.Contains(r.ClusterInfo(ctx).Val(), "cluster_state:ok") && strings.Count(r.ClusterNodes(ctx).Val(), "master") == 2
 				})
 			}
 			s.run(s.redis, "MSET {ann}a 1 {ann}b 1")
@@ -39,6 +37,7 @@ func TestANewMasterDeletesOnlyWhatClientsHaveDeleted(t *testing.T) {
 				s.follow().expectUnproved(before)
 			} else {
 				s.run(added, "DEL {ann}a")
+				s.SameSource = s.follow().expectUnproved(before)
 				s.follow().reach(Safe)
 				s.expectInPicket(s.dump(added))
 			}
@@ -46,49 +45,71 @@ func TestANewMasterDeletesOnlyWhatClientsHaveDeleted(t *testing.T) {
 	}
 }
 
-func TestMovedSlotsAreDoubtedUnlessEveryMasterHasKeptAll(t *testing.T) {
-	look := time.Now()
+func TestAMigratedKeyVouchesForNoOther(t *testing.T) {
+	s := newSides(t, "--cluster-enabled", "yes")
+	ctx, taker := t.Context(), s.startRedis("6381", "--cluster-enabled", "yes")
+	s.run(taker, "CLUSTER ADDSLOTS 0", "CLUSTER SET-CONFIG-EPOCH 2")
+	s.run(s.redis, "CLUSTER ADDSLOTSRANGE 1 16383", "CLUSTER SET-CONFIG-EPOCH 1", "CLUSTER MEET "+s.host+" 6381")
+	for _, r := range []*redis.Client{s.redis, taker} {
+		s.await(func() bool { return strings.Contains(r.ClusterInfo(ctx).Val(), "cluster_state:ok") })
+	}
+	s.run(s.redis, "MSET {ann}a 1 {ann}b 1", "MSET {bob}a 1 {bob}b 1", "MSET {cy}a 1 {cy}b 1", "SET stays 1")
+	migrateOne := func(tag string) { // The giver drops the slot's other key.
+		slot := s.redis.ClusterKeySlot(ctx, tag).Val()
+		s.run(taker, fmt.Sprintln("CLUSTER SETSLOT", slot, "IMPORTING", s.redis.Do(ctx, "CLUSTER", "MYID").Val()))
+		s.run(s.redis, fmt.Sprintln("MIGRATE", s.host, 6381, tag+"a 0 60000"))
+		s.run(taker, fmt.Sprintln("CLUSTER SETSLOT", slot, "NODE", taker.Do(ctx, "CLUSTER", "MYID").Val()))
+		s.await(func() bool { return strings.HasPrefix(fmt.Sprint(s.redis.Get(ctx, tag+"b").Err()), "MOVED") })
+	}
+	catchUp := func() {
+		f := s.follow()
+		f.reach(Safe)
+		f.stop()
+		s.expectInPicket(s.dump(s.redis, taker))
+	}
+	s.run(s.redis, "DEL {cy}b")
+	catchUp()
+	migrateOne("{cy}") // That is all of its keys.
+	catchUp()
+	s.run(s.redis, "DEL stays")
+	catchUp()
+	for _, tag := range []string{"{ann}", "{bob}"} { // The user's word for one loss does not cover the next.
+		before := s.dump(s.picket)
+		migrateOne(tag)
+		s.SameSource = s.follow().expectUnproved(before)
+		catchUp()
+	}
+}
+
+func TestOnlyUnchangedMastersAndElectedHeirsKeepTheirSlots(t *testing.T) {
 	giver, taker := history{Process: "giver", Stream: "g"}, history{Process: "taker", Stream: "t"}
 	heir := history{Process: "heir", Stream: "h", parent: "t", partedAt: 1}
-	spare := history{Process: "spare", Stream: "s", Followed: "9", parent: "g"}
-	o := origin{last: sighting{At: look, Spares: lineage{spare}, Lineage: lineage{giver, taker}, Holdings: map[string]holding{"giver": {Slots: []string{"0-9"}}, "taker": {Slots: []string{"10-19"}}}}}
+	held := tenure{Epoch: 2, Assignments: 2}
+	then := sighting{Lineage: lineage{giver, taker}, Standbys: map[string]tenure{"heir": {Assignments: 5}},
+		Holdings: map[string]holding{"giver": {Slots: []string{"0-9"}}, "taker": {[]string{"10-19"}, held}}}
 	for name, c := range map[string]struct {
-		master  history
-		slots   string
-		started time.Duration
-		doubted int
+		master history
+		slots  string
+		tenure tenure
+		kept   bool
 	}{
-		"the same process":          {taker, "7-19", -time.Hour, 0},
-		"an heir, with no move":     {heir, "10-19", -time.Hour, 0},
-		"the receiver's heir":       {heir, "7-19", -time.Hour, 3},
-		"a new master":              {history{Process: "new"}, "7-9", -time.Hour, 0},
-		"the giver's old replica":   {history{Process: "new", parent: "g"}, "7-9", -time.Hour, 3},
-		"one with no backlog left":  {history{Process: "new", Followed: "9"}, "7-9", -time.Hour, 3},
-		"one seen with no slots":    {spare, "7-9", -time.Hour, 0},
-		"one that has restarted":    {history{Process: "new"}, "7-9", time.Hour, 3},
-		"one that has failed over":  {history{Process: "new", parent: "x"}, "7-9", -time.Hour, 3},
-		"one that may have evicted": {history{Process: "new", evictions: evictions{Since: "reset", Allowed: true}}, "7-9", -time.Hour, 3},
+		"no move":                 {taker, "10-19", held, true},
+		"an heir, with no move":   {heir, "10-19", tenure{Epoch: 3, Assignments: 5}, true},
+		"a reset of the counts":   {taker, "10-19", tenure{Epoch: 2, Assignments: 2, Since: "reset"}, false},
+		"the same process":        {taker, "7-19", tenure{Epoch: 2, Assignments: 3}, false},
+		"an atomic migration":     {taker, "7-19", held, false},
+		"the receiver's heir":     {heir, "7-19", tenure{Epoch: 3, Assignments: 5}, false},
+		"a new master":            {history{Process: "new"}, "10-19", tenure{Epoch: 3}, false},
+		"the giver's old replica": {history{Process: "new", parent: "g", partedAt: 1}, "7-9", tenure{Epoch: 3}, false},
+		"an heir with no epoch":   {heir, "10-19", tenure{Assignments: 5}, false},
+		"an emptied heir":         {heir, "10-19", tenure{Epoch: 3, Assignments: 5, Fillings: 2}, false},
+		"there and back":          {taker, "10-19", tenure{Epoch: 2, Assignments: 4}, false},
+		"there and back, untold":  {taker, "10-19", tenure{Epoch: 4, Assignments: 2}, false},
 	} {
 		src := &source{nodes: map[string]string{}, lineage: lineage{giver, c.master},
-			holdings: map[string]holding{"giver": {Slots: []string{"0-6"}, Migrations: 1}, c.master.Process: {Slots: []string{c.slots}, startedBy: look.Add(c.started)}}}
-		if got := o.doubtedSlots(src, lineage{giver, taker}); len(got) != c.doubted {
-			t.Errorf("%s: got %v", name, got)
+			holdings: map[string]holding{"giver": then.Holdings["giver"], c.master.Process: {[]string{c.slots}, c.tenure}}}
+		if got := then.keptSlots(src); got != c.kept {
+			t.Errorf("%s: got %t", name, got)
 		}
-	}
-}
-
-func TestAnAtomicMigrationCountsUnlessItWasRefused(t *testing.T) {
-	stats := map[string]string{"cmdstat_cluster|migrateslots": "calls=3,usec=193,usec_per_call=64.33,rejected_calls=0,failed_calls=2"}
-	if got := migrationsIn(stats); got != 1 {
-		t.Errorf("got %d", got)
-	}
-}
-
-func TestSlotsThatMovedWithoutTheirKeysAreDoubted(t *testing.T) {
-	masters := lineage{{Process: "giver", Stream: "g"}, {Process: "taker", Stream: "t"}}
-	o := origin{last: sighting{Lineage: masters, Holdings: map[string]holding{"giver": {Slots: []string{"0-9"}}, "taker": {Slots: []string{"10-19"}}}}}
-	src := &source{nodes: map[string]string{}, lineage: masters, holdings: map[string]holding{"giver": {Slots: []string{"0-6"}}, "taker": {Slots: []string{"7-19"}}}}
-	if got := o.doubtedSlots(src, masters); len(got) != 3 {
-		t.Errorf("got %v", got)
 	}
 }

@@ -8,11 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/redis/rueidis"
 
@@ -27,8 +25,8 @@ type origin struct {
 	// unused are the replicas that no client uses, by the user's word.
 	unused []string
 	last   sighting
-	// advancing is for saveReached, which alone is called concurrently.
-	advancing sync.Mutex
+	// saving is for saveReached and noteBreak, which reads call concurrently.
+	saving sync.Mutex
 }
 
 // sighting is one look at a source.
@@ -42,10 +40,12 @@ type sighting struct {
 	Marks []string `json:"marks,omitempty"`
 	// Holdings are as in source.
 	Holdings map[string]holding `json:"holdings,omitempty"`
-	// Spares are a cluster's masters that have no slots.
-	Spares lineage `json:"spares,omitempty"`
-	// At is just before the look, and zero outside a cluster.
-	At time.Time `json:"at,omitzero"`
+	// Standbys has the latest known counts of a cluster's replicas and former masters, by process.
+	Standbys map[string]tenure `json:"standbys,omitempty"`
+	// Excused are the IDs of a cluster's nodes that had slots, were replicas, or had failed.
+	Excused []string `json:"excused,omitempty"`
+	// Spares has the process of each of its other nodes, by its ID. That is empty if it has never answered.
+	Spares map[string]string `json:"spares,omitempty"`
 	// Replicas are all other servers that have had the data of a master outside a cluster, each with the replication ID that it had.
 	Replicas   map[string]string `json:"replicas,omitempty"`
 	Attendance attendance        `json:"last,omitzero"`
@@ -64,13 +64,28 @@ func loadOrigin(path string, options rueidis.ClientOption) (*origin, error) {
 	return o, nil
 }
 
+// look opens the source at one of its servers. It records any sign of loss, even if it then fails, and so does each read.
+func (o *origin) look(ctx context.Context, addr, name string) (*source, error) {
+	src := new(source)
+	err := src.open(ctx, o.options, addr, name)
+	if isSignOfLoss(err) || src.showsLossSince(o.last) {
+		err = cmp.Or(o.noteBreak(), err)
+	}
+	if err != nil {
+		src.close()
+		return nil, cmp.Or(o.noteEvictingPolicies(src), err)
+	}
+	src.reportLossTo(o.noteBreak)
+	return src, nil
+}
+
 // open returns the masters that the user's address now leads to. They need not have the data that was read before.
 func (o *origin) open(ctx context.Context) (*source, error) {
 	from := o.options.InitAddress[0]
-	src, err := openSourceAt(ctx, o.options, from, "")
+	src, err := o.look(ctx, from, "")
 	if err != nil && from == o.last.From {
 		for addr, name := range o.last.Nodes { // Each call tries one, at random.
-			if other, failed := openSourceAt(ctx, o.options, addr, name); failed == nil && other.nodes != nil {
+			if other, failed := o.look(ctx, addr, name); failed == nil && other.nodes != nil {
 				src, err = other, nil
 			} else if failed == nil { // It is no cluster, so the address has gone to another Redis.
 				other.close()
@@ -85,7 +100,7 @@ func (o *origin) open(ctx context.Context) (*source, error) {
 		master = src.master
 	}
 	if master != "" { // A replica is always a little behind, and cannot say how far.
-		if src, err = openSourceAt(ctx, o.options, master, ""); err != nil {
+		if src, err = o.look(ctx, master, ""); err != nil {
 			err = fmt.Errorf("%s is a replica, so its master %s is followed: %w", from, master, err)
 		}
 	}
@@ -109,17 +124,35 @@ func (o *origin) accept(ctx context.Context, src *source) error {
 		if err := o.callRoll(ctx, src, &now); err != nil {
 			return err
 		}
-	} else if err := o.checkClusterReplicas(ctx, src); err != nil {
+	} else if promoted := now.noteStandbys(ctx, o.options, src, o.last, o.unused); promoted != "" {
+		return twoMasters(promoted)
+	} else if err := now.noteBystanders(ctx, o.options, src, o.last); err != nil {
 		return err
-	} else {
-		now.At, now.Spares = src.at, o.askSpares(ctx, src)
 	}
 	o.last = now
 	return o.save()
 }
 
+// noteEvictingPolicies records which known masters may evict by now, though the look has failed. Their heirs would not tell.
+func (o *origin) noteEvictingPolicies(src *source) error {
+	o.saving.Lock()
+	defer o.saving.Unlock()
+	changed := false
+	for i, then := range o.last.Lineage {
+		if !then.Allowed && slices.ContainsFunc(src.lineage, func(now history) bool { return now.Process == then.Process && now.Allowed }) {
+			o.last.Lineage[i].Allowed, changed = true, true
+		}
+	}
+	if !changed {
+		return nil
+	}
+	return o.save()
+}
+
 // noteBreak records that no source continues the last look. Only its keys or the user's word can then prove one.
 func (o *origin) noteBreak() error {
+	o.saving.Lock()
+	defer o.saving.Unlock()
 	o.last.Lineage.noteLoss()
 	o.last.Marks = nil
 	return o.save()
@@ -129,8 +162,8 @@ func (o *origin) noteBreak() error {
 // cover every write that Picket has. It need not cover an expiry, which an heir repeats by itself.
 func (o *origin) saveReached(src *source, s *shard, bringsWrite bool) error {
 	now, i := s.reached.get(), slices.Index(src.shards, s)
-	o.advancing.Lock()
-	defer o.advancing.Unlock()
+	o.saving.Lock()
+	defer o.saving.Unlock()
 	then := o.last.Lineage[i]
 	switch {
 	case now.Process == "":
@@ -149,22 +182,22 @@ func (o *origin) saveReached(src *source, s *shard, bringsWrite bool) error {
 }
 
 // owed returns the masters of which the source must have heirs, or nothing if it cannot be proved in that way.
-func (o *origin) owed(ctx context.Context, src *source) lineage {
+func (o *origin) owed(src *source) lineage {
 	if o.last.marksFit(src) {
 		return src.lineage
 	}
-	return slices.DeleteFunc(slices.Clone(o.last.Lineage), func(then history) bool { return o.wasDrained(ctx, src, then) })
+	return o.last.Lineage
 }
 
-// marksFit reports whether an earlier release has seen these very processes, and they have evicted nothing.
+// marksFit reports whether an earlier release has seen this very process, and it has evicted nothing.
+// Those releases noted no slots or epochs, so their look proves nothing of a cluster.
 func (then sighting) marksFit(src *source) bool {
-	return then.Marks != nil && maps.Equal(then.Nodes, src.nodes) && !slices.ContainsFunc(src.lineage, func(now history) bool {
-		isSame := slices.Contains(then.Marks, now.Stream) // Each process that is a master has a stream of its own.
-		if src.nodes == nil {
-			isSame = now.Process == then.Attendance.RunID && (isSame || now.stayedMasterSince(history{}))
-		}
-		return !isSame || !now.noneEver()
-	})
+	if then.Marks == nil || then.Nodes != nil || src.nodes != nil {
+		return false
+	}
+	now := src.lineage[0]
+	hasOwnData := slices.Contains(then.Marks, now.Stream) || now.stayedMasterSince(history{})
+	return now.Process == then.Attendance.RunID && hasOwnData && now.noneEver()
 }
 
 func (o *origin) save() error {
@@ -182,7 +215,7 @@ func (o *origin) save() error {
 func (o *origin) confirm(ctx context.Context, src *source) (err error) {
 	var now *source
 	if addr := src.shards[0].addr; src.nodes != nil { // The node that the user gave may be gone for good.
-		now, err = openSourceAt(ctx, o.options, addr, src.nodes[addr])
+		now, err = o.look(ctx, addr, src.nodes[addr])
 	} else {
 		now, err = o.open(ctx)
 	}
@@ -190,7 +223,7 @@ func (o *origin) confirm(ctx context.Context, src *source) (err error) {
 		return err
 	}
 	defer now.close()
-	if now.layout != src.layout || now.wasResetSince(src) || now.seal != src.seal || !now.lineage.continues(o.last.Lineage) {
+	if !now.hasLayoutOf(src) || now.wasResetSince(src) || now.seal != src.seal || !now.lineage.continues(o.last.Lineage) {
 		return errSourceChanged
 	}
 	for i, s := range src.shards {

@@ -107,7 +107,7 @@ func (o *origin) callRoll(ctx context.Context, src *source, now *sighting) error
 		if len(unasked) == 0 {
 			break
 		}
-		for i, info := range o.askAll(ctx, unasked, nil) {
+		for i, info := range askAll(ctx, o.options, unasked, nil) {
 			answers[unasked[i]] = info
 			if isLoyal(info) {
 				maps.Copy(listed, listedReplicas(info))
@@ -126,31 +126,18 @@ func (o *origin) callRoll(ctx context.Context, src *source, now *sighting) error
 	return nil
 }
 
-// checkClusterReplicas fails if one has taken over where no master has heard of it.
-func (o *origin) checkClusterReplicas(ctx context.Context, src *source) error {
-	replicas := slices.DeleteFunc(slices.Sorted(maps.Keys(src.nodes)), func(addr string) bool {
-		return slices.Contains(o.unused, addr) || slices.ContainsFunc(src.shards, func(s *shard) bool { return s.addr == addr })
-	})
-	for i, info := range o.askAll(ctx, replicas, src.nodes) {
-		if info["role"] == "master" {
-			return twoMasters(replicas[i])
-		}
-	}
-	return nil
-}
-
 func twoMasters(addr string) error {
 	return fmt.Errorf("%w; give %s as --from, or if no client uses it, as --unused-replica", errTwoMasters, addr)
 }
 
 // askAll returns each server's INFO, or nothing. names are those that they announce.
-func (o *origin) askAll(ctx context.Context, addrs []string, names map[string]string) []map[string]string {
+func askAll(ctx context.Context, options rueidis.ClientOption, addrs []string, names map[string]string) []map[string]string {
 	infos := make([]map[string]string, len(addrs))
 	var asking sync.WaitGroup
 	for i, addr := range addrs {
 		if addr != unseenReplica && addr != earlierReplica {
 			asking.Go(func() {
-				infos[i], _ = askInfo(ctx, reaching(o.options, addr, names[addr]), addr, replicaPatience, "default")
+				infos[i], _ = askInfo(ctx, reaching(options, addr, names[addr]), addr, replicaPatience, "all")
 			})
 		}
 	}

@@ -25,6 +25,7 @@ var (
 	errSourceChanged = errors.New("a server of the source restarted or failed over, or slots or databases moved, so keys may have been missed")
 	errUnsynced      = errors.New("it is a replica that is out of touch with its master, so it may lack keys; wait for it, or give the master as --from")
 	errDisputed      = errors.New("the source's nodes disagree on who is a master, as after a failover, so keys could be missed; wait, or give another node as --from")
+	errMoved         = fmt.Errorf("%w", errSourceChanged) // It is known to be no mere restart or failover.
 	errOpenSlot      = errors.New("a slot is being moved, so its keys could be missed; let that end, or see `redis-cli --cluster fix`")
 )
 
@@ -50,8 +51,8 @@ type source struct {
 	nodes  map[string]string
 	// holdings has each of a cluster's masters, by its process.
 	holdings map[string]holding
-	// at is just before it was opened.
-	at time.Time
+	// peers are all of a Redis Cluster's nodes, even those that serve no slot.
+	peers []peer
 	// writesBefore is set by openCaughtUp. The source has all of those writes.
 	writesBefore int64
 	// master is the address of a replica's.
@@ -91,6 +92,10 @@ type shard struct {
 	isReadOnly        bool
 	// These count from when its statistics were last reset.
 	commands, connections, evicted int64
+	// tenure is nil outside a Redis Cluster.
+	tenure *tenure
+	// noteLoss, if set, records that a read has met a sign of lost keys. It may be called concurrently.
+	noteLoss func() error
 	// reached is no earlier than any key that has been read.
 	reached frontier
 	// headroom is nil unless it may evict.
@@ -108,33 +113,44 @@ type shard struct {
 }
 
 func openSource(ctx context.Context, options rueidis.ClientOption) (*source, error) {
-	return openSourceAt(ctx, options, options.InitAddress[0], "")
+	src := new(source)
+	if err := src.open(ctx, options, options.InitAddress[0], ""); err != nil {
+		src.close()
+		return nil, err
+	}
+	return src, nil
 }
 
-// openSourceAt begins at any of its servers, which may have announced a name.
-func openSourceAt(ctx context.Context, options rueidis.ClientOption, addr, name string) (*source, error) {
-	at := time.Now()
+// open begins at any of the servers, which may have announced a name. If it fails, src has what was seen until then, and must be closed.
+func (src *source) open(ctx context.Context, options rueidis.ClientOption, addr, name string) error {
 	seed, err := dialShard(ctx, reaching(options, addr, name), addr)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer seed.conn.Close()
 	masters, owners, err := seed.masters(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	src := &source{at: at, layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes, holdings: map[string]holding{}}
+	*src = source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes, holdings: map[string]holding{}}
+	if !seed.isPicket && seed.nodes != nil {
+		if src.peers, err = parsePeers(seed.do(ctx, "CLUSTER", "NODES")); err != nil {
+			return err
+		}
+	}
 	if seed.isPicket { // A tour of its masters would miss keys if a head moved. Any node can scan and read all.
 		delete(masters, seed.addr)
 		src.keys, masters = countKeys(ctx, options, masters), map[string][]string{seed.addr: nil}
 	}
+	var full error // One full master must not hide another's evictions.
 	for _, addr := range slices.Sorted(maps.Keys(masters)) {
-		if err := src.add(ctx, reaching(options, addr, seed.nodes[addr]), addr, masters[addr]); err != nil {
-			src.close()
-			return nil, fmt.Errorf("%s: %w", addr, err)
+		if err := src.add(ctx, reaching(options, addr, seed.nodes[addr]), addr, masters[addr]); errors.Is(err, errNoHeadroom) {
+			full = cmp.Or(full, fmt.Errorf("%s: %w", addr, err))
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", addr, err)
 		}
 	}
-	return src, nil
+	return full
 }
 
 func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr string, slots []string) error {
@@ -148,7 +164,7 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		return err
 	}
 	slices.Sort(slots)
-	epoch, held := "", holding{Addr: addr, Slots: slots, startedBy: startedBy(info)}
+	epoch, held := "", holding{Slots: slots}
 	if !s.isPicket && info["role"] == "slave" { // So is a master that has failed over, and it comes back empty.
 		src.master = net.JoinHostPort(info["master_host"], info["master_port"])
 		if info["master_link_status"] != "up" {
@@ -165,7 +181,7 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 			Present: slices.Sorted(maps.Keys(src.replicas)), hasBacklog: info["repl_backlog_active"] == "1"}
 	} else if slots != nil {
 		src.assign(s, slots)
-		if epoch, err = s.epoch(ctx); err != nil {
+		if epoch, _, err = parseEpoch(s.do(ctx, "CLUSTER", "NODES")); err != nil {
 			return err
 		}
 		// An old master may be back, empty, and not yet know that it has been replaced. The others do.
@@ -177,6 +193,7 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 	}
 	if !s.isPicket {
 		if s.headroom, err = headroomOf(info); err != nil {
+			src.lineage = append(src.lineage, historyOf(info["run_id"], addr, info)) // It may have evicted already.
 			return err
 		}
 		stats, err := parseInfo(s.do(ctx, "INFO", "commandstats"))
@@ -184,8 +201,11 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 			return err
 		}
 		maps.Copy(info, stats)
-		epoch, held.Migrations = epoch+movesIn(stats, slots != nil), migrationsIn(stats)
-		held.sendsLater = atomicMigrationsIn(stats) > 0
+		if slots != nil {
+			held.tenure = tenureIn(stats, epoch)
+			s.tenure = &held.tenure
+		}
+		epoch += movesIn(stats, slots != nil)
 		totals, err := parseInfo(s.do(ctx, "INFO", "stats")) // These come second, so that they show any reset that has wiped those counts.
 		if err != nil {
 			return err
@@ -211,7 +231,7 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 	}
 	keys, err := s.do(ctx, "DBSIZE").AsInt64()
 	src.keys += keys
-	if held.IsEmpty = keys == 0; slots != nil {
+	if slots != nil {
 		src.holdings[s.runID] = held
 	}
 	return err
@@ -267,7 +287,7 @@ func countKeys(ctx context.Context, options rueidis.ClientOption, masters map[st
 
 // checkUnchanged fails if the masters or their slots are no longer those that were scanned, or if they have evicted keys.
 func (src *source) checkUnchanged(now *source) error {
-	if now.layout != src.layout || len(now.lineage) != len(src.lineage) {
+	if !now.hasLayoutOf(src) || len(now.lineage) != len(src.lineage) {
 		return errSourceChanged
 	}
 	for i, master := range now.lineage {
@@ -278,6 +298,10 @@ func (src *source) checkUnchanged(now *source) error {
 		}
 	}
 	return nil
+}
+
+func (src *source) hasLayoutOf(earlier *source) bool {
+	return src.layout == earlier.layout && maps.EqualFunc(src.holdings, earlier.holdings, holding.equal)
 }
 
 // wasResetSince reports whether CONFIG RESETSTAT has wiped the counts of moves. Both have the same masters.
@@ -425,19 +449,19 @@ func (s *shard) noteNode(node []rueidis.RedisMessage) string {
 	return addr
 }
 
-// epoch returns a master's config epoch, which grows whenever it gains a slot. It fails if a slot is on
+// parseEpoch returns a node's config epoch and role from its CLUSTER NODES. It fails if a slot is on
 // its way to or from that master: CLUSTER SLOTS does not show that, and the slot's keys may be at either end.
-func (s *shard) epoch(ctx context.Context) (string, error) {
-	nodes, err := s.do(ctx, "CLUSTER", "NODES").ToString()
+func parseEpoch(reply rueidis.RedisResult) (epoch string, isMaster bool, _ error) {
+	nodes, err := reply.ToString()
 	for line := range strings.Lines(nodes) {
 		if fields := strings.Fields(line); len(fields) >= 8 && strings.Contains(fields[2], "myself") {
 			if slices.ContainsFunc(fields[8:], func(slots string) bool { return slots[0] == '[' }) {
-				return "", errOpenSlot
+				return "", false, errOpenSlot
 			}
-			return fields[6], nil
+			return fields[6], strings.Contains(fields[2], "master"), nil
 		}
 	}
-	return "", err
+	return "", false, err
 }
 
 // movesIn counts the keys that have left or reached a master. A slot's move that was taken back leaves no other trace.
@@ -457,27 +481,40 @@ func movesIn(stats map[string]string, inCluster bool) (moves string) {
 
 // scan is pipeline for requests that take or return cursors. A Redis's cursor means nothing to another
 // process, and a connection may be made anew at any time, so each page must show whose it is. It must also show that no key
-// has been evicted, since any server may be told to evict at any time.
+// has been evicted, since any server may be told to evict at any time, and that no slot has left and come back.
 func (s *shard) scan(ctx context.Context, requests ...[]string) ([]rueidis.RedisResult, error) {
 	if s.anyProcess {
 		return s.pipeline(ctx, requests...), nil
 	}
-	replies := s.pipeline(ctx, append(slices.Clip(requests), []string{"INFO", "server"}, []string{"INFO", "replication"}, []string{"INFO", "stats"})...)
+	checks := [][]string{{"INFO", "server"}, {"INFO", "replication"}, {"INFO", "stats"}}
+	if s.tenure != nil {
+		checks = append(checks, askTenure...)
+	}
+	replies := s.pipeline(ctx, slices.Concat(requests, checks)...)
 	server, err := parseInfo(replies[len(requests)])
 	replication, roleErr := parseInfo(replies[len(requests)+1])
 	stats, statsErr := parseInfo(replies[len(requests)+2])
+	var tenureErr error
+	if s.tenure != nil {
+		tenureErr = s.tenure.expect(replies[len(replies)-len(askTenure):])
+	}
 	switch err = cmp.Or(err, roleErr, statsErr); {
 	case err != nil:
 	case server["run_id"] != s.runID:
 		err = s.expectCluster(ctx)
+	case integer(stats["evicted_keys"]) > s.evicted: // Signs of loss come first, so that a failover hides none.
+		err = errEvicted
+	case tenureErr != nil:
+		err = tenureErr
 	case !s.isPicket && replication["role"] != s.role: // It may have another master's data by now.
 		err = errSourceChanged
-	case integer(stats["evicted_keys"]) > s.evicted:
-		err = errEvicted
 	case integer(stats["evicted_keys"]) < s.evicted:
 		err = errSourceChanged
 	default:
 		s.reached.advance(historyOf(s.runID, s.addr, replication))
+	}
+	if isSignOfLoss(err) && s.noteLoss != nil {
+		err = cmp.Or(s.noteLoss(), err)
 	}
 	return replies[:len(requests)], err
 }

@@ -9,6 +9,9 @@ import (
 
 var tenureKey = []byte{SpaceChain, 'T'}
 
+// TenureKey is for a Reading that must not see a step of a move before the rest of its entry.
+func TenureKey() []byte { return tenureKey }
+
 // TenureOf reads what a chain's state says of its slots, if any move has touched them.
 func TenureOf(state Reader) (t view.Tenure, found bool) {
 	stored, found := state.Get(tenureKey, nil)

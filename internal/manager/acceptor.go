@@ -133,7 +133,7 @@ func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *
 		request := control.NoteRequest{Manager: self.Manager, Sender: self.Sender, Managers: self.Managers, To: self.To, Peers: self.Peers,
 			Placed: self.Placed, Group: n.keeper.Note().Panel.Group, Note: n.keeper.Outgoing(), Knows: format.Known}
 		request.Note.Term = max(request.Note.Term, n.foreseen)
-		request.Unsure, request.Files = n.unsure(), n.files
+		request.Unsure, request.Files = n.unsure.Load() || request.OnlyReads(), n.files // The floor may yet show a folder to be old.
 		asked := time.Now()
 		n.mu.Unlock()
 		call, cancel := context.WithTimeout(ctx, n.timing().Dial(noteTimeout))

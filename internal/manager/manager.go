@@ -132,6 +132,13 @@ func Run(ctx context.Context, options Options) error {
 	m.checkSite()
 	m.followMoves(m.machine.state())
 	m.hub.Belong(m.cluster())
+	nodes := map[string]view.NodeInfo{}
+	for name, node := range m.machine.state().Plan.Nodes {
+		nodes[name] = node.NodeInfo
+	}
+	if m.machine.state().Plan.Initialized() { // Until then no node has had a key.
+		m.hub.Recall(nodes)
+	}
 	return m.run(ctx, listeners[:])
 }
 
@@ -159,6 +166,7 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 		monitor.Serve(alive, listeners[view.ManagerAdminPort], monitor.AdminConnections, m.adminSite(), m.Logger)
 	})
 	go m.watchSpace(alive)
+	parts.Go(func() { m.noteReplicator.recorder.run(alive) })
 	parts.Go(func() { m.noteReplicator.run(alive) })
 	parts.Go(func() { refusal = m.noteReplicator.awaitRefusal(alive); quit() })
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
@@ -28,13 +29,16 @@ type noteReplicator struct {
 	network      transport.Network
 	locate       func(node string) (addr string)
 	timing       func() view.Timing
-	unsure       func() bool // M11
+	unsure       *atomic.Bool // M11
+	recorder     *recorder    // M11
 	logger       *slog.Logger
 	panelChanged wait.Signal // the panel has changed
 
 	mu        sync.Mutex
 	keeper    *notes.Keeper
 	files     control.Files // M11
+	number    uint64        // the highest NextEpoch that a run on this folder has sent; see numberFolder
+	unstored  uint64        // the last such number that the disk has refused
 	foreseen  uint64        // see foresee
 	managers  map[string]*acceptor
 	witnesses map[string]*acceptor
@@ -49,7 +53,8 @@ func newNoteReplicator(m *manager) (*noteReplicator, error) {
 	}
 	own, err := folder.notes.Hold(control.NoteRequest{Manager: roster.self})
 	n := &noteReplicator{roster: roster, held: folder.notes, hub: m.hub, client: m.client, network: m.Network, locate: m.locate, timing: m.timing, logger: m.Logger,
-		unsure: m.arbiter.Unsure.Load, panelChanged: wait.NewSignal(), keeper: notes.NewKeeper(roster.others(), term, own.Panel),
+		recorder: &recorder{dir: m.Dir, logger: m.Logger}, unsure: &m.arbiter.Unsure, number: own.NextEpoch,
+		panelChanged: wait.NewSignal(), keeper: notes.NewKeeper(roster.others(), term, own.Panel),
 		managers: map[string]*acceptor{}, witnesses: map[string]*acceptor{}, news: make(chan struct{})}
 	for _, name := range roster.others() {
 		n.managers[name] = &acceptor{due: wait.NewSignal()}
@@ -62,7 +67,9 @@ func (n *noteReplicator) hold(request control.NoteRequest) (held notes.Note, err
 	if err := n.admit(request.Caller(), request.OnlyReads()); err != nil {
 		return held, err
 	}
-	n.hearOfFolder(request)
+	if err := n.hearOfFolder(request); err != nil {
+		return held, err
+	}
 	request.Group = "" // A manager with an empty disk must find its note without it.
 	return n.held.Hold(request)
 }
@@ -157,6 +164,7 @@ func (n *noteReplicator) update(change func()) {
 	defer n.mu.Unlock()
 	epoch, sent := n.keeper.Note().Panel.Epoch, n.keeper.Outgoing()
 	change()
+	n.numberFolder()
 	newPanel := n.keeper.Note().Panel.Epoch != epoch
 	if newPanel {
 		n.panelChanged.Wake()

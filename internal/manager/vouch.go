@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/notes"
 	"github.com/tallow-arcade/picket/internal/origin"
 	"github.com/tallow-arcade/picket/internal/plan"
 	"github.com/tallow-arcade/picket/internal/view"
@@ -16,42 +17,40 @@ import (
 // earlier time. So a manager is unsure, and releases no bar, unless its folder has stayed in place since it was last sure.
 // If several run on other files than their own, the leader also holds views back.
 
-// folderRecord is what a sure manager leaves for its next process.
-type folderRecord struct {
-	origin.Stamp
-	// Touched says that the anchor changed while the manager ran. The files are its own, but the next process is unsure of them.
-	Touched bool `json:"touched,omitempty"`
-}
-
 // vouchForFolder makes the manager sure at once if the folder is as its last sure process left it.
 // It returns the folder's stamp, which is zero if there is none.
 func (m *manager) vouchForFolder() origin.Stamp {
 	stamp, err := stampFolder(m.Dir, origin.Of)
 	var last *folderRecord
 	if err == nil {
-		last, err = origin.Recall[folderRecord](m.Dir)
+		var damage error
+		if last, damage = origin.Recall[folderRecord](m.Dir); damage != nil {
+			m.Logger.Warn("cannot read where this folder was last used, so it counts as a copy", "error", damage)
+			last = &folderRecord{Copied: true}
+			m.noteReplicator.recorder.keep(*last)
+		}
 	}
-	if err == nil && last == nil && m.folder.isNew() {
-		last = new(folderRecord)
-		err = origin.Keep(m.Dir, last) // It must not pass for its own once it has caught up from a copy.
-	}
-	if err != nil {
+	switch {
+	case err != nil:
 		m.Logger.Warn("cannot tell whether this folder has stayed in place", "error", err)
+	case last == nil && m.folder.isNew():
+		last = new(folderRecord)
+		m.noteReplicator.recorder.keep(*last) // It must not pass for its own once it has caught up from a copy.
+	case last != nil && !last.Copied && filesOf(last, stamp) == control.CopiedFiles:
+		m.noteReplicator.recorder.keep(folderRecord{Copied: true}) // A new mount would hide a copy that was written over the folder.
 	}
-	if err == nil || last != nil {
-		m.noteReplicator.setFiles(filesOf(last, stamp))
-	}
+	m.noteReplicator.setFiles(filesOf(last, stamp))
 	m.arbiter.Unsure.Store(last == nil || *last != folderRecord{Stamp: stamp})
 	return stamp
 }
 
 func filesOf(last *folderRecord, now origin.Stamp) control.Files {
 	switch {
-	case last == nil: // The release of format 9 kept no record, so nothing tells its folder from a copy.
+	case last == nil: // It was deleted in doubt, or the folder is of format 9, which nothing tells from a copy.
 		return control.CopiedFiles
 	case now.SameFiles(last.Stamp):
 		return control.OwnFiles
-	case last.Stamp == origin.Stamp{}:
+	case last.Stamp == origin.Stamp{} && !last.Copied:
 		return control.NewFiles
 	}
 	return control.CopiedFiles
@@ -59,7 +58,8 @@ func filesOf(last *folderRecord, now origin.Stamp) control.Files {
 
 func (f *folder) isNew() bool {
 	last, err := f.log.LastIndex()
-	return err == nil && last == 0
+	snapshots, listErr := f.snapshots.List() // A snapshot from the leader may be all that it holds.
+	return err == nil && listErr == nil && last == 0 && len(snapshots) == 0
 }
 
 // stampFolder includes the log, since a restore may replace only the files that have changed.
@@ -93,11 +93,13 @@ func (m *manager) awaitVouching(ctx context.Context, stamp origin.Stamp) {
 			return
 		}
 	}
-	if err := origin.Keep(m.Dir, stamp); err != nil {
-		m.Logger.Warn("cannot store that this folder is current", "error", err)
-	}
-	m.arbiter.Unsure.Store(false)
-	m.noteReplicator.setFiles(control.OwnFiles)
+	m.noteReplicator.endDoubt(stamp)
+}
+
+func (n *noteReplicator) endDoubt(stamp origin.Stamp) {
+	n.setFiles(control.OwnFiles) // From here on, hearOfFolder leaves the record alone.
+	n.recorder.keep(folderRecord{Stamp: stamp})
+	n.unsure.Store(false)
 }
 
 // watchAnchor keeps a sure manager's record up to date. A chown or a hard link changes the anchor just as a copy does.
@@ -108,9 +110,7 @@ func (m *manager) watchAnchor(ctx context.Context, recorded origin.Stamp) {
 			continue
 		}
 		recorded = stamp
-		if err := origin.Keep(m.Dir, folderRecord{Stamp: stamp, Touched: true}); err != nil {
-			m.Logger.Warn("cannot store that this folder is no copy", "error", err)
-		}
+		m.noteReplicator.recorder.keep(folderRecord{Stamp: stamp, Touched: true})
 	}
 }
 
@@ -131,12 +131,48 @@ func (n *noteReplicator) setFiles(files control.Files) {
 	n.files = files
 }
 
-// hearOfFolder notes what another manager says of its folder.
-func (n *noteReplicator) hearOfFolder(request control.NoteRequest) {
+// hearOfFolder notes what another manager says of its folder. A new folder that meets a copy counts as one
+// until it is vouched for, since it may outlive the copy that has filled it.
+func (n *noteReplicator) hearOfFolder(request control.NoteRequest) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if a := n.managers[request.Manager]; a != nil {
+	mayBeLeftBehind := request.Files == control.OwnFiles && request.OnlyReads() // Its floor has yet to tell.
+	if a := n.managers[request.Manager]; a != nil && !mayBeLeftBehind {
 		a.sure, a.files = a.sure || !request.Unsure, &request.Files
+	}
+	if n.files == control.NewFiles && request.Files == control.CopiedFiles {
+		if err := n.recorder.keep(folderRecord{Copied: true}); err != nil {
+			return err
+		}
+		n.files = control.CopiedFiles
+	}
+	return nil
+}
+
+// numberFolder stores the note's NextEpoch before it is sent. Every run raises that number, so a higher one in the floor
+// shows that this manager has since run on another folder. This one then counts as a copy. The caller holds the lock.
+func (n *noteReplicator) numberFolder() {
+	floor, known := n.keeper.Floor()
+	next := n.keeper.Note().NextEpoch
+	if !known || next <= n.number {
+		return
+	}
+	superseded, firstTry := floor.NextEpoch > n.number, n.unstored == 0
+	if superseded && firstTry && n.files == control.OwnFiles {
+		n.logger.Warn("this manager has run on another folder since it last used this one", "folder", n.recorder.dir)
+		n.files = control.CopiedFiles
+		n.unsure.Store(true)
+		n.recorder.keep(folderRecord{Copied: true})
+	}
+	err := n.recorder.flush() // Once the number is stored, only the record tells.
+	if err == nil {
+		_, err = n.held.Hold(control.NoteRequest{Manager: n.roster.self, Note: notes.Note{NextEpoch: next}})
+	}
+	if err == nil {
+		n.number = next
+	} else if n.unstored != next {
+		n.unstored = next
+		n.logger.Warn("cannot store this run's number; still trying, or the next will take its folder for a copy", "error", err)
 	}
 }
 

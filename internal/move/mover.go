@@ -35,6 +35,8 @@ type Host interface {
 	// State opens the replica's applied state, and Applied returns its position.
 	State() kv.Reading
 	Applied() view.Position
+	// KeepState writes the applied state out for an operator, and returns only once it is on disk.
+	KeepState() error
 	// Expect returns a function to be called once, which never blocks, and one that waits for that call's error.
 	Expect() (done func(error), wait func() error)
 
@@ -65,6 +67,7 @@ type Mover struct {
 
 	// These are for the head of a target.
 	copied, began atomic.Int64
+	keptFor       view.Move // the move whose forfeited rows it has set aside
 	// These are for the head of a source. slowedUntil is 0 unless it holds writes back.
 	slowedUntil atomic.Int64
 	unreadable  atomic.Bool
@@ -92,9 +95,6 @@ func (m *Mover) AtRest() bool {
 func (m *Mover) DueStep() Job {
 	latest := m.Map()
 	a, t := latest.Chain(m.Chain), m.tenure()
-	taking := func(step Step) Job {
-		return func() error { _, err := m.take(step); return err }
-	}
 	if t.HandedOver() { // The node may have restarted since.
 		m.NoteReleased(t.Move)
 	}
@@ -110,7 +110,7 @@ func (m *Mover) DueStep() Job {
 		if !any {
 			slots = view.NoSlots
 		}
-		return taking(SettleAs(a.Holding, slots, m.Applied()))
+		return m.settling(a.Holding, slots)
 	case a.Move != nil && (t.Settled > a.Epoch || t.Move == *a.Move && (t.HandedOver() || t.Stage == view.Cancelled)):
 	case a.Cancel:
 		return func() error { return m.cancel(*a.Move, t) }

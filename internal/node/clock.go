@@ -36,6 +36,8 @@ func (n *node) readTimeOfDay() {
 
 func (r *replica) TimeOfDay() (kv.Timestamp, kv.Doubt) { return r.node.clock.Read().At(now()) }
 
+func (r *replica) Stranded() kv.Timestamp { return r.gate.Stranded() }
+
 // watchClock reports whether a jump is in doubt (E1), and logs when that begins and ends.
 func (n *node) watchClock(before bool) (doubted bool) {
 	status := n.clock.Read().Status

@@ -79,6 +79,15 @@ func (h moveHost) Applied() (at view.Position) {
 	return at
 }
 
+func (h moveHost) KeepState() error {
+	err := h.replica.disk.SetStateAside(h.ctx)
+	if err != nil && h.ctx.Err() == nil {
+		h.Logger.Warn("writes to the slots of a move that was called off could not be set aside, so the move cannot end; make room", "chain", h.replica.id, "error", err)
+		wait.Sleep(h.ctx, awaitRoom)
+	}
+	return err
+}
+
 // quietMoveShare has moves give way even to a few clients. Their entries share the log and the loop with those clients' requests, and with other moves' hand-overs.
 const quietMoveShare = 1.0 / 16
 

@@ -183,7 +183,7 @@ func Run(ctx context.Context, options Options) error {
 	if n.witness, err = control.OpenWitness(n.Dir); err != nil {
 		return err
 	}
-	home := n.findHome()
+	home, homeOwed := n.findHome()
 	n.ended = n.recallEnded()
 	n.tenures = storedTenures(n.store)
 	n.session = control.NewSession(control.SessionOptions{
@@ -218,7 +218,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { n.probeDisk(n.ctx) })
 	n.background(func() { cutAtDeadDisk(n.ctx, n.diskStall, n.server.Cut) })
 	n.background(func() { n.runMovers(n.ctx) })
-	n.background(func() { n.settleHome(home) })
+	n.background(func() { n.settleHome(home, homeOwed) })
 	n.background(n.warm)
 	n.background(n.watchService)
 	n.background(n.measureUsage)

@@ -27,40 +27,45 @@ func (h home) isRestoredFrom(last home) bool {
 	return sameCluster && (last.Restored || h.File != last.File || h.System != last.System)
 }
 
-// findHome compares the folder with the last process's, and stores the outcome. A full disk must not stop the node.
-func (n *node) findHome() home {
+// findHome compares the folder with the last process's, and stores the outcome. A full disk must not stop the node,
+// so the record may still be owed.
+func (n *node) findHome() (h home, owed bool) {
 	stamp, err := origin.Of(n.Dir)
 	if err != nil {
 		n.Logger.Warn("cannot tell whether this folder is a copy", "error", err)
-		return home{}
+		return home{}, false
 	}
 	system, _ := os.ReadFile("/etc/machine-id") // Most containers have none.
-	h := home{File: stamp.File, System: fmt.Sprintf("%x", sha256.Sum256(system)), Managers: n.Managers}
+	h = home{File: stamp.File, System: fmt.Sprintf("%x", sha256.Sum256(system)), Managers: n.Managers}
 	last, err := origin.Recall[home](n.Dir)
 	if err != nil {
 		n.Logger.Warn("cannot read where this folder was last used, so it counts as a copy", "error", err)
 	}
 	h.Restored = err != nil || last != nil && h.isRestoredFrom(*last)
-	n.keepHome(h)
-	return h
+	return h, n.keepHome(h)
 }
 
-func (n *node) keepHome(h home) {
-	if err := origin.Keep(n.Dir, h); err != nil {
-		n.Logger.Warn("cannot store where this folder is in use", "error", err)
+func (n *node) keepHome(h home) (owed bool) {
+	err := origin.Keep(n.Dir, h)
+	if err != nil {
+		n.Logger.Warn("cannot store where this folder is in use; still trying", "error", err)
 	}
 	n.restored.Store(h.Restored)
+	return err != nil
 }
 
 // mayBeOld reports whether a replica has a log that has been in no open view since the node started.
 func mayBeOld(r view.Report) bool { return r.Opened == 0 && (r.Log == nil || r.Log.Seq > 0) }
 
 // settleHome makes a restored folder the node's true one, once each of its logs has been in an open view or been dropped.
-func (n *node) settleHome(h home) {
-	for h.Restored && wait.Sleep(n.ctx, time.Second) {
-		if n.logsCurrent.Load() {
+// It returns once that is stored.
+func (n *node) settleHome(h home, owed bool) {
+	for (h.Restored || owed) && wait.Sleep(n.ctx, time.Second) {
+		if h.Restored && n.logsCurrent.Load() {
 			h.Restored = false
-			n.keepHome(h)
+			owed = n.keepHome(h)
+		} else if owed {
+			owed = origin.Keep(n.Dir, h) != nil
 		}
 	}
 }

@@ -36,3 +36,26 @@ func TestACopiedFolderCountsAsRestoredUntilItHasRejoined(t *testing.T) {
 		t.Error("a node of a copied cluster counts as restored")
 	}
 }
+
+func TestAFoldersHomeIsStoredOnceTheDiskTakesIt(t *testing.T) {
+	start := func(dir string) *node {
+		return &node{Options: Options{Dir: dir, Managers: []string{"m:1"}, Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context()}
+	}
+	original, twin := t.TempDir(), filepath.Join(t.TempDir(), "copy")
+	obstacle := filepath.Join(original, "origin.json.new")
+	if err := os.Mkdir(obstacle, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	n := start(original)
+	h, owed := n.findHome()
+	if err := os.Remove(obstacle); err != nil {
+		t.Fatal(err)
+	}
+	n.settleHome(h, owed)
+	if err := os.CopyFS(twin, os.DirFS(original)); err != nil {
+		t.Fatal(err)
+	}
+	if h, _ := start(twin).findHome(); !h.Restored {
+		t.Error("a copy passes for the original")
+	}
+}

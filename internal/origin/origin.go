@@ -86,3 +86,11 @@ func Keep(dir string, record any) error {
 	}
 	return durable.ReplaceFile(filepath.Join(dir, recordFile), durable.Seal(encoded))
 }
+
+// Forget deletes the record, which works on a full disk too.
+func Forget(dir string) error {
+	if err := os.Remove(filepath.Join(dir, recordFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDir(dir)
+}

@@ -78,8 +78,16 @@ func (b *OutputBuffer) Write(p []byte) (int, error) {
 func (b *OutputBuffer) Full() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.awaited = b.full()
+	b.wakeIfRoom() // Other clients may have made room, and whoever had the last answer is still waiting.
+	b.awaited = b.awaited || b.full()
 	return b.awaited
+}
+
+func (b *OutputBuffer) wakeIfRoom() {
+	if b.awaited && !b.full() {
+		b.awaited = false
+		b.wake()
+	}
 }
 
 // An empty output buffer is never full, so that slow clients cannot starve the others.
@@ -108,10 +116,7 @@ func (b *OutputBuffer) catchUp() {
 			b.hold(-b.held)
 			b.Conn.Close()
 		}
-		if b.awaited && !b.full() {
-			b.awaited = false
-			b.wake()
-		}
+		b.wakeIfRoom()
 	}
 }
 

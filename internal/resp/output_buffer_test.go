@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/transport"
@@ -45,5 +46,26 @@ func TestOutputBufferTakesWhatTheSocketCannot(t *testing.T) {
 	}()
 	if got, err := io.ReadAll(client); err != nil || !bytes.Equal(got, sent) || budget.Unread.Used.Load() != 0 {
 		t.Fatalf("got %d of %d bytes, with %d still held: %v", len(got), len(sent), budget.Unread.Used.Load(), err)
+	}
+}
+
+// A connection that has stopped at a full buffer may ask again as it flushes, and then go to sleep whatever the answer.
+func TestAFullOutputBufferWakesItsOwnerThoughOthersMadeTheRoom(t *testing.T) {
+	client, socket := net.Pipe()
+	defer client.Close()
+	budget := NewBudget(slog.Default())
+	var woken atomic.Bool
+	out := NewOutputBuffer(socket, budget, func() { woken.Store(true) })
+	budget.Unread.Used.Add(1 << 30)
+	if out.Write([]byte("a piece")); !out.Full() {
+		t.Fatal("it is not full, with no memory to spare")
+	}
+	budget.Unread.Used.Add(-1 << 30)
+	if out.Write([]byte("one more")); out.Full() {
+		t.Fatal("it is still full")
+	}
+	go io.Copy(io.Discard, client)
+	if err := out.Drain(); err != nil || !woken.Load() {
+		t.Fatalf("the client has read everything, and nobody was woken: %v", err)
 	}
 }

@@ -107,7 +107,7 @@ func (m *machine) checkString(i int) string {
 // checkResults comes before so many results are pushed.
 func (m *machine) checkResults(count int, complaint string) {
 	if count > maxValues-m.top() {
-		m.fail("%s", complaint)
+		m.overflow("%s", complaint)
 	}
 	m.step(count)
 }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"regexp"
+	"slices"
 	"sync"
 
 	lua "github.com/yuin/gopher-lua"
@@ -55,7 +55,7 @@ func (c *programCache) compile(source []byte) (*program, error) {
 	p, err := compile(source)
 	if err != nil {
 		err = fmt.Errorf("ERR Error compiling script (new function): %w", err)
-		if fault, is := errors.AsType[sourceError](err); is && overLimit.MatchString(fault.text) {
+		if _, is := errors.AsType[sourceLimit](err); is {
 			err = Limit(err.Error())
 		}
 		return nil, err
@@ -82,8 +82,11 @@ type sourceError struct {
 	text string
 }
 
-// overLimit matches the faults that are limits. gopher-lua's differ from its others only in their words. A quote begins the script's own text.
-var overLimit = regexp.MustCompile(`^[^']*(too many|more than|too long|overflow)`)
+// sourceLimit is the fault of a text that is sound, but too large.
+type sourceLimit struct{ sourceError }
+
+// compilerFaults are the faults that gopher-lua's compiler finds in a lowered script. All its other errors are limits.
+var compilerFaults = []string{"no loop to break", "cannot use '...' outside a vararg function"}
 
 func (e sourceError) Error() string { return fmt.Sprintf("%s:%d: %s", chunkName, e.line, e.text) }
 
@@ -91,8 +94,8 @@ func compile(source []byte) (p *program, err error) {
 	defer func() {
 		switch thrown := recover().(type) {
 		case nil:
-		case sourceError:
-			err = thrown
+		case sourceError, sourceLimit:
+			err = thrown.(error)
 		default: // No text that a client sends may end the process.
 			err = sourceError{1, fmt.Sprint("the compiler failed: ", thrown)}
 		}
@@ -101,7 +104,7 @@ func compile(source []byte) (p *program, err error) {
 		source = source[bytes.IndexByte(source, '\n'):]
 	}
 	if hasTooManyTokens(source) {
-		return nil, sourceError{1, "script has more than 65536 tokens"}
+		return nil, sourceLimit{sourceError{1, "script has more than 65536 tokens"}}
 	}
 	chunk, err := parse.Parse(bytes.NewReader(source), chunkName)
 	if bad, is := errors.AsType[*parse.Error](err); is {
@@ -114,7 +117,11 @@ func compile(source []byte) (p *program, err error) {
 	}
 	proto, err := lua.Compile(lower(chunk), chunkName)
 	if bad, is := errors.AsType[*lua.CompileError](err); is {
-		return nil, sourceError{max(bad.Line, 1), bad.Message}
+		fault := sourceError{max(bad.Line, 1), bad.Message}
+		if slices.Contains(compilerFaults, bad.Message) {
+			return nil, fault
+		}
+		return nil, sourceLimit{fault}
 	} else if err != nil {
 		return nil, err
 	}
@@ -138,7 +145,7 @@ func hasTooManyTokens(source []byte) bool {
 func (p *program) survey(proto *lua.FunctionProto) error {
 	const maxUpvalues, maxLocals = 60, 200 // as in Lua
 	if len(proto.DbgUpvalues) > maxUpvalues {
-		return sourceError{proto.LineDefined, "function has more than 60 upvalues"}
+		return sourceLimit{sourceError{proto.LineDefined, "function has more than 60 upvalues"}}
 	}
 	p.size += 512 + 12*cap(proto.Code) + 64*cap(proto.Constants) + 32*(cap(proto.DbgCalls)+cap(proto.DbgLocals))
 	captured := 0

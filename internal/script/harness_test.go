@@ -16,6 +16,8 @@ type stub struct {
 
 func (s *stub) Call([][]byte, bool) ([]byte, int, error) { return []byte(s.reply), 0, s.err }
 
+func (s *stub) Permits([][]byte) (bool, error) { return true, nil }
+
 func (s *stub) Spend(steps int) error {
 	if s.spent += steps; s.limit > 0 && s.spent > s.limit {
 		return s.err

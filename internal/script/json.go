@@ -43,7 +43,7 @@ func (m *machine) addJSON(b *buffer, v value, depth int) {
 		b.add(v.String())
 	case *table:
 		if depth > maxJSONDepth {
-			m.fail("Cannot serialise, excessive nesting (%d)", depth)
+			m.overflow("Cannot serialise, excessive nesting (%d)", depth)
 		}
 		m.addJSONTable(b, v, depth)
 	case *lua.LFunction:
@@ -68,7 +68,7 @@ func (m *machine) census(t *table) (keys, largest int) {
 func (m *machine) addJSONTable(b *buffer, t *table, depth int) {
 	keys, largest := m.census(t)
 	if largest > 2*keys && largest > 10 {
-		m.fail("Cannot serialise table: excessively sparse array")
+		m.overflow("Cannot serialise table: excessively sparse array")
 	} else if largest > 0 {
 		for i, before := 1, byte('['); i <= largest; i, before = i+1, ',' {
 			b.addByte(before)
@@ -188,7 +188,7 @@ func (r *jsonReader) value(depth int) value {
 
 func (r *jsonReader) collection(depth int, end, expected string, readItem func(*table)) value {
 	if depth > maxJSONDepth {
-		r.m.fail("Found too many nested data structures (%d) at character %d", depth, len(r.text)-len(r.rest))
+		r.m.overflow("Found too many nested data structures (%d) at character %d", depth, len(r.text)-len(r.rest))
 	}
 	t := r.m.newTable(0)
 	if r.take(end) {

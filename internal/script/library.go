@@ -96,6 +96,7 @@ func libraryName(source []byte) (string, error) {
 type noHost struct{}
 
 func (noHost) Call([][]byte, bool) ([]byte, int, error) { return nil, 0, errors.ErrUnsupported }
+func (noHost) Permits([][]byte) (bool, error)           { return false, errors.ErrUnsupported }
 func (noHost) Spend(int) error                          { return nil }
 
 // runLibrary is machine.main for a library.
@@ -161,7 +162,7 @@ func (m *machine) listFunction(name string, r registration) {
 	case slices.ContainsFunc(*listed, func(f Function) bool { return strings.EqualFold(f.Name, name) }):
 		m.halt(errors.New("ERR Function already exists in the library"))
 	case len(*listed) == maxFunctions:
-		m.halt(errors.New("ERR library has more than 1000 functions"))
+		m.halt(Limit("ERR library has more than 1000 functions"))
 	case !described && r.description != lua.LNil:
 		m.halt(errors.New("ERR description argument given to redis.register_function must be a string"))
 	}

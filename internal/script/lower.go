@@ -13,7 +13,8 @@ import (
 // The helpers and temporary variables have names in brackets, which no script can spell.
 
 const (
-	maxNesting = 400 // Each elseif, and each operator of a chain, is a level.
+	maxNesting = 400 // Each operator of a chain is a level.
+	tooDeep    = "chunk has too many syntax levels"
 	// maxLookups bounds the compiler's search for a function's constants, which goes through all of them for each use.
 	maxLookups = 16 << 20
 	// maxFunctions bounds the compiler's memory, since it sets aside some 20 KiB for each.
@@ -41,6 +42,8 @@ func lower(chunk []ast.Stmt) []ast.Stmt {
 
 func (l *lowerer) fail(text string) { panic(sourceError{l.line, text}) }
 
+func (l *lowerer) exceed(text string) { panic(sourceLimit{sourceError{l.line, text}}) }
+
 // at gives a new node the present line.
 func at[N ast.PositionHolder](l *lowerer, node N) N {
 	node.SetLine(l.line)
@@ -54,7 +57,7 @@ func (l *lowerer) enter(node ast.PositionHolder) (leave func()) {
 		l.line = node.Line()
 	}
 	if l.nesting++; l.nesting > maxNesting {
-		l.fail("chunk has too many syntax levels")
+		l.exceed(tooDeep)
 	}
 	return func() { l.nesting, l.line = l.nesting-1, outer }
 }
@@ -76,7 +79,7 @@ func (l *lowerer) endScope(size int) {
 func (l *lowerer) noteConstant(text string) {
 	l.constants[text] = true
 	if l.lookups += len(l.constants); l.lookups > maxLookups {
-		l.fail("function has too many constants")
+		l.exceed("function has too many constants")
 	}
 }
 
@@ -140,7 +143,7 @@ func (l *lowerer) statement(statement ast.Stmt) []ast.Stmt {
 	case *ast.DoBlockStmt:
 		s.Stmts = l.block(s.Stmts)
 	case *ast.IfStmt:
-		s.Condition, s.Then, s.Else = l.operand(s.Condition), l.block(s.Then), l.block(s.Else)
+		statement = l.branches(s)
 	case *ast.ReturnStmt:
 		s.Exprs = l.list(s.Exprs)
 		if n := len(s.Exprs); n > 1 && isMultiple(s.Exprs[n-1]) { // Each level of a recursion copies them all.
@@ -296,7 +299,7 @@ func (l *lowerer) list(exprs []ast.Expr) []ast.Expr {
 		}
 		exprs[i] = l.expr(e)
 	}
-	return exprs
+	return l.gathered(exprs)
 }
 
 func (l *lowerer) isGlobal(e ast.Expr) bool {
@@ -349,7 +352,7 @@ func (l *lowerer) expr(expr ast.Expr) ast.Expr {
 		e.Stmts = l.block(e.Stmts, e.ParList.Names...)
 		l.constants = outer
 		if l.closures++; l.closures > maxFunctions {
-			l.fail("script has more than 1000 functions")
+			l.exceed("script has more than 1000 functions")
 		}
 		return l.helper("(closure)", e)
 	case *ast.TableExpr:
@@ -410,8 +413,10 @@ func (l *lowerer) concatenation(e *ast.StringConcatOpExpr) ast.Expr {
 	for {
 		parts = append(parts, l.single(e.Lhs))
 		rest, more := e.Rhs.(*ast.StringConcatOpExpr)
-		if !more {
-			return l.helper("(..)", append(parts, l.single(e.Rhs))...)
+		if l.nesting+len(parts) > maxNesting {
+			l.exceed(tooDeep)
+		} else if !more {
+			return l.helper("(..)", l.gathered(append(parts, l.single(e.Rhs)))...)
 		}
 		e = rest
 	}

@@ -2,9 +2,7 @@ package script
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"regexp"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -63,6 +61,9 @@ type current struct {
 	joined    buffer // see join
 	random    generator
 	shown     *table // see tostring
+
+	thrown     value // by the machine, and not caught yet
+	overflowed bool  // see overflow
 
 	registering bool  // a library's body is running
 	callback    value // the function that is to be called after it
@@ -229,16 +230,8 @@ func (m *machine) describe(thrown value) error {
 			text = string(err)
 		}
 	}
-	described := text[:min(len(text), maxErrorText)] + " script: " + SHA(m.in.Source) + ", on @" + strings.TrimSuffix(m.where, ":") + "."
-	// As in Lua, a script may catch these and raise them again, so only their words are left.
-	if stackFull.MatchString(text[max(0, len(text)-maxErrorText):]) {
-		return Limit(described)
-	}
-	return errors.New(described)
+	return m.failure(text[:min(len(text), maxErrorText)] + " script: " + SHA(m.in.Source) + ", on @" + strings.TrimSuffix(m.where, ":") + ".")
 }
-
-// stackFull matches the errors for too many calls or values on Lua's stack.
-var stackFull = regexp.MustCompile(`(stack overflow( \(.*\))?|registry overflow|too many results to unpack)$`)
 
 func (m *machine) plainText(v value) string {
 	if n, is := v.(lua.LNumber); is {
@@ -264,6 +257,7 @@ func (m *machine) guarded() int {
 				m.hostPanic = fmt.Sprintf("%v\n%s", thrown, debug.Stack())
 			}
 		} else if m.halted == nil {
+			m.noteOverflow(failure.Object)
 			m.where = m.position(0)
 			m.steps += stepsToUnwind * m.depth()
 		}
@@ -277,7 +271,7 @@ func (m *machine) guarded() int {
 // protect calls the function and arguments from the given place on. It leaves their results on the stack in their place.
 func (m *machine) protect(first int) (thrown value, failed bool) {
 	if m.level == maxProtected {
-		m.fail("stack overflow")
+		m.overflow("stack overflow")
 	} else if m.level+1 == len(m.threads) {
 		thread := lua.NewState(m.state.Options)
 		thread.G, thread.Env = m.state.G, m.env
@@ -338,7 +332,10 @@ func (m *machine) fail(format string, args ...any) {
 	m.throw(lua.LString(m.position(0) + " " + fmt.Sprintf(format, args...)))
 }
 
-func (m *machine) throw(thrown value) { m.state.Error(thrown, 0) }
+func (m *machine) throw(thrown value) {
+	m.thrown = thrown
+	m.state.Error(thrown, 0)
+}
 
 // call returns a function's first result.
 func (m *machine) call(function value, args ...value) value {

@@ -165,7 +165,7 @@ func (r *packedReader) unsigned(width uint64) (n uint64) {
 
 func (r *packedReader) value(depth int) value {
 	if r.m.step(3); depth > maxUnpackedDepth {
-		r.m.fail("stack overflow (too many nested values)")
+		r.m.overflow("stack overflow (too many nested values)")
 	}
 	switch code := r.unsigned(1); {
 	case code < packedFixMap || code >= packedNegative:

@@ -17,6 +17,7 @@ func (m *machine) openOperators() {
 		"(bound)":   (*machine).bound,
 		"(ipairs)":  (*machine).nextItem,
 		"(table)":   func(m *machine) int { return m.fill(m.newTable(0), 0) },
+		"(gather)":  func(m *machine) int { return m.gather(nil) },
 		"(..)":      (*machine).concat,
 		"(%)":       arithmetic("__mod", func(a, b float64) float64 { return a - float64(math.Floor(a/b)*b) }),
 		"(^)":       costly(arithmetic("__pow", precise.Pow)),
@@ -157,7 +158,7 @@ func (m *machine) index(object, key value) value {
 			return m.call(object, t, key)
 		}
 	}
-	m.fail("loop in gettable")
+	m.overflow("loop in gettable")
 	return nil
 }
 
@@ -177,7 +178,7 @@ func (m *machine) assign() int {
 			return 0
 		}
 	}
-	m.fail("loop in settable")
+	m.overflow("loop in settable")
 	return 0
 }
 

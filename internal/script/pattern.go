@@ -47,7 +47,7 @@ func (r *matcher) matchAt(offset int) int {
 
 func (r *matcher) match(at int, pattern string) int {
 	if r.depth++; r.depth > maxPatternDepth {
-		r.m.fail("pattern too complex")
+		r.m.overflow("pattern too complex")
 	}
 	end := r.matchItems(at, pattern)
 	r.depth--
@@ -112,7 +112,7 @@ func (r *matcher) repeated(at int, class string, how byte, rest string) int {
 
 func (r *matcher) open(c capture, rest string) int {
 	if len(r.captures) == maxCaptures {
-		r.m.fail("too many captures")
+		r.m.overflow("too many captures")
 	}
 	r.captures = append(r.captures, c)
 	end := r.match(c.start, rest)

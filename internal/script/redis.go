@@ -26,6 +26,7 @@ var redisConstants = map[string]value{
 var redisLibrary = map[string]builtin{
 	"call":               func(m *machine) int { return m.command(true) },
 	"pcall":              func(m *machine) int { return m.command(false) },
+	"acl_check_cmd":      (*machine).checkCommand,
 	"error_reply":        (*machine).errorReply,
 	"status_reply":       (*machine).statusReply,
 	"sha1hex":            (*machine).sha1hex,
@@ -45,9 +46,6 @@ func (m *machine) tagged(name lua.LString, v value) *table {
 func (m *machine) errorOf(text string) *table { return m.tagged("err", lua.LString(text)) }
 
 func (m *machine) command(raises bool) int {
-	if m.registering {
-		m.fail("a library can run commands only inside its functions")
-	}
 	reply, failed := m.send()
 	if failed && raises {
 		m.throw(reply)
@@ -55,9 +53,27 @@ func (m *machine) command(raises bool) int {
 	return m.push(reply)
 }
 
-func (m *machine) send() (reply value, failed bool) {
-	if m.top() == 0 {
-		return m.errorOf("ERR Please specify at least one argument for this redis lib call"), true
+func (m *machine) checkCommand() int {
+	if refusal := m.takeWords(); refusal != nil {
+		m.throw(refusal)
+	}
+	m.inHost = true
+	allowed, err := m.host.Permits(m.words)
+	m.inHost = false
+	if _, isLimit := err.(Limit); isLimit {
+		m.halt(err)
+	} else if err != nil {
+		m.throw(m.errorOf(err.Error()))
+	}
+	return m.pushBool(allowed)
+}
+
+// takeWords puts the arguments in m.words, or returns the error for them.
+func (m *machine) takeWords() (refusal *table) {
+	if m.registering {
+		m.fail("a library can run commands only inside its functions")
+	} else if m.top() == 0 {
+		return m.errorOf("ERR Please specify at least one argument for this redis lib call")
 	}
 	m.step(stepsPerCall + 2*m.top())
 	m.words, m.arena = m.words[:0], m.arena[:0]
@@ -70,7 +86,7 @@ func (m *machine) send() (reply value, failed bool) {
 			m.step(4)
 			word = formatExactly(float64(arg))
 		default:
-			return m.errorOf("ERR Lua redis lib command arguments must be strings or integers"), true
+			return m.errorOf("ERR Lua redis lib command arguments must be strings or integers")
 		}
 		if len(m.arena)+len(word) > maxCommand {
 			m.halt(Limit("ERR request exceeds maximum allowed size (4 MiB)"))
@@ -79,6 +95,13 @@ func (m *machine) send() (reply value, failed bool) {
 		start := len(m.arena)
 		m.arena = append(m.arena, word...)
 		m.words = append(m.words, m.arena[start:len(m.arena):len(m.arena)])
+	}
+	return nil
+}
+
+func (m *machine) send() (reply value, failed bool) {
+	if refusal := m.takeWords(); refusal != nil {
+		return refusal, true
 	}
 	m.inHost = true
 	encoded, steps, err := m.host.Call(m.words, m.resp3)

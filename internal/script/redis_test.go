@@ -43,6 +43,8 @@ func startRedis(t *testing.T) realRedis {
 	return r
 }
 
+func (r realRedis) Permits([][]byte) (bool, error) { return true, nil }
+
 func (r realRedis) Spend(int) error { return nil }
 
 func (r realRedis) Call(words [][]byte, resp3 bool) ([]byte, int, error) {

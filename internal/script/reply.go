@@ -1,7 +1,6 @@
 package script
 
 import (
-	"errors"
 	"strconv"
 
 	lua "github.com/yuin/gopher-lua"
@@ -16,7 +15,7 @@ var (
 func (m *machine) reply(v value) {
 	if t, is := v.(*table); is {
 		if text, is := t.peek("err").(lua.LString); is {
-			m.returned = errors.New(string(text[:min(len(text), maxErrorText)]))
+			m.returned = m.failure(string(text[:min(len(text), maxErrorText)]))
 			return
 		}
 	}

@@ -38,10 +38,12 @@ func (l Limit) Error() string { return string(l) }
 
 var errSourceTooLong = Limit("ERR script exceeds maximum allowed size (256 KiB)")
 
-// Host is all that a script can reach. An error from it ends the script, and is what Run returns.
+// Host is all that a script can reach. An error from Call or Spend ends the script, and is what Run returns.
 type Host interface {
 	// Call runs a command, and returns its reply in RESP, which is valid until the next Call, and the steps that it took.
 	Call(words [][]byte, resp3 bool) (reply []byte, steps int, err error)
+	// Permits reports whether the caller's rules allow a command. Its error is for words that are no command, and a script may catch it.
+	Permits(words [][]byte) (bool, error)
 	// Spend is told of the steps as they add up, and of a large piece of work before it starts.
 	Spend(steps int) error
 }

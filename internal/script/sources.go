@@ -2,9 +2,13 @@ package script
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha1"
 	"encoding/hex"
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // SHA returns the name that EVALSHA knows a script by.
@@ -27,28 +31,56 @@ type Sources struct {
 	loaded, seen shelf
 }
 
+// shelf drops the scripts that have been idle longest. A client cannot be asked for the source of a script that it runs in a MULTI.
 type shelf struct {
-	bySHA map[string][]byte
-	known map[string]bool
-	size  int
+	bySHA, bySource map[string]*kept
+	size            int
+	uses            atomic.Uint64 // serves as its clock
 }
 
+type kept struct {
+	sha    string
+	source []byte
+	usedAt atomic.Uint64
+}
+
+func sizeKept(source []byte) int { return sourceOverhead + 2*len(source) }
+
+// use reports whether there is a script, and notes its use. It needs only a read lock.
+func (s *shelf) use(k *kept) bool {
+	if k != nil && k.usedAt.Load() != s.uses.Load() {
+		k.usedAt.Store(s.uses.Add(1))
+	}
+	return k != nil
+}
+
+func (s *shelf) has(source []byte) bool { return s.use(s.bySource[string(source)]) }
+
 func (s *shelf) add(source []byte) {
-	if s.known[string(source)] {
+	if s.has(source) {
 		return
-	} else if s.known == nil {
-		s.bySHA, s.known = map[string][]byte{}, map[string]bool{}
+	} else if s.bySource == nil {
+		s.bySHA, s.bySource = map[string]*kept{}, map[string]*kept{}
 	}
-	s.size += sourceOverhead + 2*len(source)
-	for name, old := range s.bySHA { // in no order
-		if s.size <= maxSources {
-			break
+	if s.size += sizeKept(source); s.size > maxSources {
+		s.dropIdlest()
+	}
+	k := &kept{sha: SHA(source), source: append([]byte{}, source...)}
+	s.bySHA[k.sha], s.bySource[string(source)] = k, k
+	k.usedAt.Store(s.uses.Add(1))
+}
+
+// dropIdlest frees a sixteenth of the shelf, so that it is seldom sorted.
+func (s *shelf) dropIdlest() {
+	byUse := func(a, b *kept) int { return cmp.Compare(a.usedAt.Load(), b.usedAt.Load()) }
+	for _, k := range slices.SortedFunc(maps.Values(s.bySHA), byUse) {
+		if s.size <= maxSources-maxSources/16 {
+			return
 		}
-		delete(s.bySHA, name)
-		delete(s.known, string(old))
-		s.size -= sourceOverhead + 2*len(old)
+		delete(s.bySHA, k.sha)
+		delete(s.bySource, string(k.source))
+		s.size -= sizeKept(k.source)
 	}
-	s.bySHA[SHA(source)], s.known[string(source)] = append([]byte{}, source...), true
 }
 
 // Load keeps a script that a client has asked to be kept.
@@ -61,7 +93,7 @@ func (s *Sources) Load(source []byte) {
 // Note keeps a script that a client runs.
 func (s *Sources) Note(source []byte) {
 	s.mu.RLock()
-	known := s.loaded.known[string(source)] || s.seen.known[string(source)]
+	known := s.loaded.has(source) || s.seen.has(source)
 	s.mu.RUnlock()
 	if !known {
 		s.mu.Lock()
@@ -79,10 +111,12 @@ func (s *Sources) Find(sha []byte) (source []byte, found bool) {
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if source, found = s.loaded.bySHA[string(sha)]; !found {
-		source, found = s.seen.bySHA[string(sha)]
+	for _, shelf := range [...]*shelf{&s.loaded, &s.seen} {
+		if k := shelf.bySHA[string(sha)]; shelf.use(k) {
+			return k.source, true
+		}
 	}
-	return source, found
+	return nil, false
 }
 
 // Flush forgets them all.

@@ -35,7 +35,7 @@ func (l *layout) number(otherwise int) int {
 	for ; l.format != "" && isDigit(l.format[0]); l.format = l.format[1:] {
 		l.m.step(1)
 		if n = 10*n + int(l.format[0]-'0'); n > math.MaxInt32 {
-			l.m.fail("integral size overflow")
+			l.m.overflow("integral size overflow")
 		}
 	}
 	return n
@@ -72,7 +72,7 @@ func (l *layout) next(offset int) (it member, found bool) {
 			it.size = 8
 		case 'i', 'I':
 			if it.size = l.number(4); it.size > 32 {
-				l.m.fail("integral size %d is larger than limit of 32", it.size)
+				l.m.overflow("integral size %d is larger than limit of 32", it.size)
 			}
 		default:
 			l.m.badArgument(1, "invalid format option '"+string(it.letter)+"'")

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -13,6 +14,9 @@ import (
 	"github.com/tallow-arcade/picket/internal/auth"
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/view"
 )
 
 var deniedRight = regexp.MustCompile("NOPERM|ACL failure in script")
@@ -110,6 +114,116 @@ func TestWhatIsRefusedAloneIsRefusedInTransactionsFunctionsAndOutcomes(t *testin
 		}
 		if t.Log(refusals); len(refusals) != 8 {
 			t.Error("a carrier was never refused for lack of a right")
+		}
+	})
+}
+
+// loggedWrites is a feed, which the fake replicas lack.
+type loggedWrites []kv.Entry
+
+func (l loggedWrites) Newest() view.Position            { return l[len(l)-1].Position }
+func (l loggedWrites) Oldest() view.Position            { return l[0].Position }
+func (l loggedWrites) Entries(from view.Seq) []kv.Entry { return l[from-1:] }
+func (l loggedWrites) GiveUp(view.Seq)                  {}
+
+type nodeWithFeed struct {
+	*fakeNode
+	feed loggedWrites
+}
+
+type replicaWithFeed struct {
+	backend.Replica
+	feed loggedWrites
+}
+
+func (r replicaWithFeed) History() kv.History { return r.feed }
+
+func (n nodeWithFeed) Replica(id view.ChainID) backend.Replica {
+	if replica := n.fakeNode.Replica(id); replica != nil {
+		return replicaWithFeed{replica, n.feed}
+	}
+	return nil
+}
+
+// everyWrite runs each request on keys of each type, alone and in a TXN, and then has a TXN refused for each key.
+func everyWrite(requests, keys []string) loggedWrites {
+	log := loggedWrites{{Position: view.Position{View: 1, Seq: 1}}}
+	run := func(state *kv.Memory, line string) kv.Batch {
+		var r command.Request
+		if r.Parse(bytes.Fields([]byte(line))) != nil {
+			return nil
+		}
+		effects, _ := r.Execute(state, kv.Turn{Time: 1000, Format: format.Known.Newest, Chains: 2}, command.RESP2, nil)
+		state.Apply(effects)
+		return effects
+	}
+	for _, key := range keys {
+		requests = append(requests, "REQUIRE EQ other GET "+key, "SPEND "+key+" 100")
+	}
+	for _, seed := range []string{"DEL %s", "SET %s 1", "HSET %s 1 1", "SADD %s 1", "ZADD %s 1 1", "RPUSH %s 1", "XADD %s 1 1 1"} {
+		for _, request := range requests {
+			for _, line := range []string{request, fmt.Sprint("TXN {b}own id 2 INCR {b}own ", len(strings.Fields(request)), " ", request)} {
+				state := kv.NewMemory()
+				for _, key := range keys {
+					run(state, fmt.Sprintf(seed, key))
+				}
+				if effects := run(state, line); len(effects) > 0 {
+					log = append(log, kv.Entry{Position: view.Position{View: 1, Seq: view.Seq(len(log) + 1)}, PrevView: 1, Effects: effects})
+				}
+			}
+		}
+	}
+	return log
+}
+
+func TestAKeyThatIsRefusedAloneIsNotInTheFeed(t *testing.T) {
+	random, requests, keys := rand.New(rand.NewPCG(1, 2)), shortestRequests(), []string{"{b}1", "{b}2", "{b}3"}
+	var lines []string
+	rules := make([]string, 24)
+	for i := range rules {
+		rules[i] = randomRules(random, requests) + " +get +picket"
+		lines = append(lines, userLine(fmt.Sprint("u", i), auth.ByRules, "p", 1)+" "+rules[i])
+	}
+	feed, cursorIn := everyWrite(requests, keys), regexp.MustCompile(`^\*\d \$\d+ (\S+) `)
+	synctest.Test(t, func(t *testing.T) {
+		users, err := loadUsers(t, lines...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c := newCluster(t, Options{Users: users})
+		for _, node := range c.nodes {
+			node.server.Shutdown(t.Context())
+			options := node.server.Options
+			options.Backend = nodeWithFeed{node, feed}
+			node.server = New(options)
+		}
+		met := map[bool]int{}
+		for i, rule := range rules {
+			user := c.connect([]string{"a", "c", "d"}[i%3]).send(fmt.Sprint("AUTH u", i, " p")).want("+OK")
+			read := func(options string) (pages string) {
+				for last, cursor := "", "OLDEST"; cursor != last; {
+					page := user.send("PICKET FEED 0 " + cursor + options).reply()
+					pages, last = pages+page, cursor
+					if next := cursorIn.FindStringSubmatch(page); next != nil {
+						cursor = next[1]
+					}
+				}
+				return pages
+			}
+			plain := read("")
+			all := plain + read(" MOVES USERS") + read(" RAW") + read(" KEYS ~*")
+			for _, key := range keys {
+				refused := deniedRight.MatchString(user.send("GET " + key).reply())
+				met[refused]++
+				if at := strings.Index(all, key); refused && at >= 0 {
+					t.Fatalf("%s: %s is refused alone, but the feed has %s", rule, key, all[max(at-80, 0):min(at+80, len(all))])
+				} else if !refused && !strings.Contains(plain, key) {
+					t.Fatalf("%s: %s may be read, but the feed lacks it: %.200s", rule, key, plain)
+				}
+			}
+		}
+		if met[true] == 0 || met[false] == 0 {
+			t.Errorf("%d keys were refused, and %d were not", met[true], met[false])
 		}
 	})
 }

@@ -107,6 +107,20 @@ func TestACallWaitsForTheLibrariesAtMostOnce(t *testing.T) {
 	})
 }
 
+func TestACallThatWaitsForTheLibrariesHoldsBackNoReplyThatIsReady(t *testing.T) {
+	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
+		root := loadCounters(as("root"))
+		c.chains[0].damaged.Store(true)
+		clock.Add(int64(2 * time.Second)) // The lease ends.
+		began := time.Now()
+		root.send("PING", "SET a 1", "FCALL add 1 {a} 5").want("+PONG", "+OK")
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("it took %v", took)
+		}
+		root.want("-UNAVAILABLE the functions cannot be read...")
+	})
+}
+
 func TestACallWithNoLibraryIsNotForwarded(t *testing.T) {
 	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
 		root := loadCounters(as("root"))
@@ -118,5 +132,17 @@ func TestACallWithNoLibraryIsNotForwarded(t *testing.T) {
 		if took := time.Since(began); took > 1500*time.Millisecond {
 			t.Errorf("it took %v", took)
 		}
+	})
+}
+
+func TestACallThatLayInTheInputStillWaitsForTheLibraries(t *testing.T) {
+	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
+		root := loadCounters(as("root"))
+		c.chains[1].hold()
+		clock.Add(int64(2 * time.Second)) // The lease ends.
+		root.send("SET a 1", "WAIT 0 0", "FCALL add 1 {b} 5", "INCR {b}")
+		time.Sleep(1400 * time.Millisecond)
+		c.chains[1].commit()
+		root.want("...", ":...", ":5", ":6")
 	})
 }

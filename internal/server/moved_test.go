@@ -73,8 +73,20 @@ func TestAMovedWatchDoomsOnlyATransactionOfItsSlot(t *testing.T) {
 			client.send("WATCH b").want(moved)
 			c.chains[0].setMembers("a", "b", "c")
 			c.tell("a", "b", "c")
-			client.send("MULTI", "INCR b", "EXEC").want("+OK", "+QUEUED", "*-1")
+			client.send("MULTI", "INCR b", "EXEC").want("+OK", "+QUEUED", unwatched)
 		})
 		c.connect("b").send("GET b").want("$-1")
+	})
+}
+
+func TestAMovedWatchSparesAWatchedTransactionOfAnotherSlot(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("a").send("READONLY").want("+OK")
+		whileDraining(t, c, func() {
+			client.send("WATCH b").want("-MOVED 3300 b:7000")
+			c.chains[1].setMembers("a", "b", "c")
+			c.tell("a", "b", "c")
+			client.send("WATCH a", "MULTI", "INCR a", "EXEC").want("+OK", "+OK", "+QUEUED", "*1 :1")
+		})
 	})
 }

@@ -77,8 +77,34 @@ func TestWatch(t *testing.T) {
 		c.chains[0].locked(func() { c.chains[0].refusal = chain.ErrNoLease })
 		client.send("WATCH b").want("-UNAVAILABLE...")
 		c.chains[0].locked(func() { c.chains[0].refusal = nil })
-		exec("*-1")
+		exec(unwatched)
 		exec("*1 :5")
+	})
+}
+
+const unwatched = "-EXECABORT Transaction discarded because a WATCH..."
+
+func TestAFailedWatchAbortsOnlyWhatMayRestOnIt(t *testing.T) {
+	onEachKindOfNode(t, func(t *testing.T, c *cluster, caller *client) {
+		const queued = "+QUEUED"
+		refuse := func(err error) { c.chains[0].locked(func() { c.chains[0].refusal = err }) }
+		afterFailure := func(requests ...string) *client {
+			refuse(chain.ErrNoLease)
+			caller.send("WATCH b").want("-UNAVAILABLE...")
+			refuse(nil)
+			return caller.send(requests...)
+		}
+		afterFailure("MULTI", "INCR a", "EXEC").want("+OK", queued, "*1 :1")
+		afterFailure("MULTI", "INCR {b}n", "EXEC").want("+OK", queued, unwatched)
+		afterFailure("MULTI", "EXEC").want("+OK", unwatched)
+		afterFailure("MULTI", wire("EVAL", "return redis.call('INCR', 'b')", "0"), "EXEC").want("+OK", queued, unwatched)
+		afterFailure("WATCH b", "MULTI", "INCR b", "EXEC").want("+OK", "+OK", queued, "*-1")
+		caller.send("WATCH b f", "MULTI", "INCR a", "EXEC").want("-CROSSSLOT...", "+OK", queued, unwatched)
+
+		refuse(chain.ErrNoLease) // The commands are queued before the WATCH has been answered.
+		caller.send("WATCH b", "MULTI", "INCR b", "EXEC").want("-UNAVAILABLE...", "+OK", queued, unwatched)
+		refuse(nil)
+		caller.send("GET a", "GET b").want("$1 1", "$-1")
 	})
 }
 
@@ -87,7 +113,7 @@ func TestAWatchThatIsTooLargeAbortsItsExec(t *testing.T) {
 		client := c.connect("a")
 		for _, keys := range []int{4100, 6000} { // for the parser of commands, and for the reader of the socket
 			client.send(wire(append([]string{"WATCH"}, slices.Repeat([]string{strings.Repeat("k", 1024)}, keys)...)...)).want("-ERR request exceeds...")
-			client.send("MULTI", "SET b 1", "EXEC").want("+OK", "+QUEUED", "*-1")
+			client.send("MULTI", "SET b 1", "EXEC").want("+OK", "+QUEUED", unwatched)
 			client.send(wire("SET", "b", strings.Repeat("v", keys<<10))).want("-ERR request exceeds...")
 			client.send("MULTI", "SET b 1", "EXEC").want("+OK", "+QUEUED", "*1 +OK")
 		}

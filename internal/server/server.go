@@ -287,3 +287,6 @@ func (s *Server) TrafficByChain(m *view.Map) map[view.ChainID]view.ChainUsage {
 
 // Latencies is the part of Stats that takes no look at each connection.
 func (s *Server) Latencies() (reads, writes traffic.Histogram) { return s.shared.Sampler.Latencies() }
+
+// StandInForAll has the node's scans cover every chain for a while.
+func (s *Server) StandInForAll() error { return s.commands.StandInForAll() }

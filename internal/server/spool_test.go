@@ -278,3 +278,22 @@ func TestABriefStreamWaitsOnlyForBriefOnesThatPinTooMuchMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowClientWithNoRoomToSpoolBarsOthersOnlyForASecond(t *testing.T) {
+	slowReaders(t, func(t *testing.T, c *cluster, node string, store *fakeStore) {
+		request, reply := c.longRead()
+		store.told.Store(&kv.Pinned{MuchMemory: true})
+		slow := c.readSlowly(node, request)
+		if time.Sleep(3 * time.Second); store.readings.Load() != 1 {
+			t.Error("it was cut off while it held up nobody")
+		}
+		began, got := time.Now(), make([]byte, len(reply))
+		if _, err := io.ReadFull(c.connect(node).pour(request).socket, got); err != nil || !bytes.Equal(got, reply) {
+			t.Errorf("the other reply is not whole: %v", err)
+		}
+		if took := time.Since(began); took > 1500*time.Millisecond {
+			t.Errorf("the other reply took %v", took)
+		}
+		wantCutShort(t, <-slow, reply)
+	})
+}

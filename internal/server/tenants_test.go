@@ -69,7 +69,7 @@ func TestRulesHoldOnEveryPath(t *testing.T) {
 		t2.send("PICKET.EXEC 0 2 GET t1:{b}", "PICKET.WATCH t1:{b}", "SCRIPT FLUSH").want("-NOPERM...", "-NOPERM...", "-NOPERM...")
 		t2.send(wire("\x1froot", "GET", "t1:{b}"), "TRANSFER t2:{b} id @root 4 GIVE t2:{b} t2:{a} 1").want("-ERR unknown...", "-ERR expected a word count...")
 		t2.send("MULTI", "INCR t2:{b}", "INCR t1:{b}", "EXEC").want("+OK", "+QUEUED", noKey, "-EXECABORT...")
-		t2.send("WATCH t1:{b}", "MULTI", "INCR t2:{b}", "EXEC").want(noKey, "+OK", "+QUEUED", "*-1")
+		t2.send("WATCH t1:{b}", "MULTI", "INCR t2:{b}", "EXEC").want(noKey, "+OK", "+QUEUED", unwatched)
 
 		const steal, failure = "EVAL return(redis.call([[incr]],[[t1:{b}]])) 1 t2:{b}", "-ERR ACL failure in script: No permissions to access a key..."
 		t2.send(steal, "TXN t2:{b} steal 4 "+steal, "MULTI", steal, "EXEC").want(failure, failure, "+OK", "+QUEUED", "*1 "+failure)

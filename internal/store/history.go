@@ -40,7 +40,7 @@ func (h applied) Oldest() view.Position {
 func (h applied) Entries(from view.Seq) []kv.Entry {
 	h.store.readingFeed <- struct{}{}
 	defer func() { <-h.store.readingFeed }()
-	entries := h.feed.Entries(from)
+	entries := h.feed.EntriesOrLingering(from)
 	h.store.feedReads.Wait(context.Background(), kv.SizeOf(entries))
 	return entries
 }

@@ -40,7 +40,8 @@ type Reading struct {
 	tables []*engine.Reader // the last was opened in epoch
 	epoch  uint64
 
-	budget *kv.Budget // see kv.ChargeTo
+	budget  *kv.Budget // see kv.ChargeTo
+	deleted int        // the deletions in deltas that its listings have passed over
 
 	fetched     fetched // by its last miss
 	fetchedFrom *engine.Reader
@@ -65,6 +66,7 @@ type source struct {
 	epoch  uint64 // in which tables were opened
 
 	lookups int
+	emptied *engine.Emptied // once a listing has passed over many deletions in the delta
 
 	pagesVersion uint64 // of largeKeys, when the key was fixed
 	pagesLoaded  int64
@@ -368,7 +370,45 @@ func (r *Reading) stored(key, field []byte) ([]byte, bool) {
 
 // Fields implements kv.Reader.
 func (r *Reading) Fields(key, from []byte, yield func(field, value []byte) bool) {
-	s := r.source(key)
+	s, deleted := r.source(key), r.deleted
+	if s.emptied != nil {
+		r.fieldsPastRuns(s, from, yield)
+		return
+	}
+	r.fields(s, from, nil, yield)
+	if r.deleted-deleted >= engine.ManyDeleted {
+		s.emptied = new(engine.Emptied)
+	}
+}
+
+// fieldsPastRuns leaps over the runs of deleted fields that it has met before.
+// It puts a zero byte before each field's name, so that the span of all fields has an end.
+func (r *Reading) fieldsPastRuns(s *source, from []byte, yield func(field, value []byte) bool) {
+	rest, name, more := engine.Span{From: append([]byte{0}, from...), To: []byte{1}}, []byte{0}, true
+	for !rest.IsEmpty() {
+		var stretch engine.Stretch
+		if stretch, rest = s.emptied.Next(rest, r.deleted); stretch.IsEmpty() {
+			continue
+		}
+		var to []byte
+		if stretch.To[0] == 0 {
+			to = stretch.To[1:]
+		}
+		r.fields(s, stretch.From[1:], to, func(field, value []byte) bool {
+			name = append(name[:1], field...)
+			stretch.Reach(name, r.deleted)
+			more = yield(field, value)
+			return more
+		})
+		if !more || r.missed || r.badValue != nil {
+			return
+		}
+		stretch.Reach(stretch.To, r.deleted)
+	}
+}
+
+// fields yields those that are at least from, and below to unless that is nil.
+func (r *Reading) fields(s *source, from, to []byte, yield func(field, value []byte) bool) {
 	base, _ := r.base(s)
 	changes := s.changesFrom(from)
 	changed, more := changes.Next(), true
@@ -377,11 +417,11 @@ func (r *Reading) Fields(key, from []byte, yield func(field, value []byte) bool)
 			return yield(field, stored)
 		}
 		kept := len(r.values)
-		value, ok := r.value(key, field, stored)
+		value, ok := r.value(s.key, field, stored)
 		r.values = r.values[:kept]
 		return ok && yield(field, value)
 	}
-	if !changed && base.IsWhole() { // as for every key in the cache: there is nothing to merge
+	if !changed && base.IsWhole() && to == nil { // as for every key in the cache: there is nothing to merge
 		for field, stored := range base.From(from).Rest() {
 			if blob.IsRef(stored) {
 				more = yieldValue(field, stored)
@@ -395,11 +435,13 @@ func (r *Reading) Fields(key, from []byte, yield func(field, value []byte) bool)
 		return
 	}
 	deleted := 0
+	within := func(field []byte) bool { return to == nil || bytes.Compare(field, to) < 0 }
 	yieldChange := func() {
 		if changes.Deleted {
 			deleted++
+			r.deleted++
 		}
-		more = changes.Deleted || yieldValue(changes.Name, changes.Value)
+		more = within(changes.Name) && (changes.Deleted || yieldValue(changes.Name, changes.Value))
 		changed = changes.Next()
 	}
 	yieldStored := func(field, value []byte) bool {
@@ -409,7 +451,7 @@ func (r *Reading) Fields(key, from []byte, yield func(field, value []byte) bool)
 		if more && changed && bytes.Equal(changes.Name, field) {
 			yieldChange()
 		} else if more {
-			more = yieldValue(field, value)
+			more = within(field) && yieldValue(field, value)
 		}
 		return more
 	}

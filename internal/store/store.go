@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/cache"
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -235,7 +236,18 @@ func (s *Store) open() (err error) {
 			replays.Go(func() error { return c.replay(flushed[id]) })
 		}
 	}
-	return replays.Wait()
+	if err := replays.Wait(); err != nil {
+		return err
+	}
+	s.feed.Replayed(func(id view.ChainID) kv.Timestamp {
+		c := s.chains[id]
+		if c == nil {
+			return 0
+		}
+		last, _ := c.log.Find(c.log.Tip().Seq)
+		return last.Time
+	})
+	return nil
 }
 
 // syncFiles comes before the tables take a checkpoint to the disk, since the log may then forget what led to it.

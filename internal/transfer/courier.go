@@ -302,7 +302,24 @@ func (o *outbox) isSettled(d Delivery) (bool, error) {
 	return !unsettled, err
 }
 
+var errMayForfeit = errors.New("its home came by a move that the chain has yet to end, and that may have been called off")
+
+// mayForfeit reports whether the chain has acquired a slot, and has since restarted and does not serve it (S6).
+// If the move was called off meanwhile, the slot's owner has a history without this chain's takes.
+func (o *outbox) mayForfeit(home view.Slot) bool {
+	if o.replica.Served().Has(home) {
+		return false
+	}
+	state := o.replica.State(kv.TenureKey())
+	defer state.Close()
+	t, _ := kv.TenureOf(state)
+	return state.Err() != nil || t.Stage == view.Acquired && t.Move.Slots.Has(home)
+}
+
 func (c *Courier) try(o *outbox, d Delivery, patient bool, way route) error {
+	if o.mayForfeit(d.Parcel.Home()) { // This comes first, since the entry that ends the doubt may also forget the transfer.
+		return errMayForfeit
+	}
 	// The other chain may have forgotten a settled transfer, or been restored to before it, and would then run it afresh (T2).
 	if settled, err := o.isSettled(d); settled || err != nil {
 		return err

@@ -29,6 +29,8 @@ type home struct {
 	state *kv.Memory
 	bad   map[command.Serial]bool
 	dials atomic.Int64
+	// doubts has it serve no slot, as after a restart amid a move.
+	doubts atomic.Bool
 }
 
 func (h *home) Map() *view.Map {
@@ -51,6 +53,13 @@ func (homeReplica) Status() chain.Status                            { return cha
 func (homeReplica) Admit([][]byte, chain.Time) (chain.Ticket, bool) { return 1, true }
 func (homeReplica) Holds([][]byte) bool                             { return false }
 func (homeReplica) Confirm(chain.Ticket) bool                       { return true }
+
+func (r homeReplica) Served() view.Range {
+	if r.home.doubts.Load() {
+		return view.NoSlots
+	}
+	return view.EvenSlots(0, 1)
+}
 
 func (r homeReplica) State(...[]byte) kv.Reading {
 	r.home.mu.Lock()
@@ -110,6 +119,27 @@ func TestASettledTransferIsNotSentAgain(t *testing.T) {
 		dials := h.dials.Load()
 		if time.Sleep(5 * time.Second); courier.Stats().Pending != 0 || h.dials.Load() != dials {
 			t.Errorf("%d are pending, and there were %d more tries", courier.Stats().Pending, h.dials.Load()-dials)
+		}
+	})
+}
+
+// C9
+func TestATransferFromSlotsThatMayBeForfeitedWaitsUntilTheyAreServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, all := &home{state: kv.NewMemory()}, view.EvenSlots(0, 1)
+		apply(h.state, parse(t, fields("SET {a}coins 5")))
+		apply(h.state, parse(t, fields("TRANSFER {a} id NOWAIT 4 GIVE {a}coins {b}coins 1")))
+		h.state.Apply(kv.MoveStep(view.Tenure{Slots: all, Stage: view.Acquired, Move: view.Move{Epoch: 1, From: 1, Slots: all}}, nil))
+		h.doubts.Store(true)
+		courier := NewCourier("n1", h, slog.New(slog.DiscardHandler))
+		courier.Stirred(0)
+		go courier.Run(t.Context())
+		if time.Sleep(5 * time.Second); courier.Stats().Pending != 1 || h.dials.Load() != 0 {
+			t.Fatalf("%d are pending, and there were %d tries", courier.Stats().Pending, h.dials.Load())
+		}
+		h.doubts.Store(false)
+		if time.Sleep(5 * time.Second); h.dials.Load() == 0 {
+			t.Error("the transfer has not set out")
 		}
 	})
 }

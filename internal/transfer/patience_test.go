@@ -37,8 +37,8 @@ func (h *home) run(t *testing.T, words [][]byte) []byte {
 }
 
 // claimHeldUnit has the last unit of a drop held by one who cannot pay, and claimed by others. No delivery of theirs
-// arrives for 3 s, and the holder's takes so much longer. It returns the claims' outcomes, 2 s after the first arrived.
-func claimHeldUnit(t *testing.T, claims int, holderLater time.Duration) (outcomes []string) {
+// arrives for 3 s, and the holder's takes so much longer. It returns the claims' outcomes, so long after the first arrived.
+func claimHeldUnit(t *testing.T, claims int, holderLater, after time.Duration) (outcomes []string) {
 	h, began := &home{state: kv.NewMemory()}, time.Now()
 	h.run(t, fields(fmt.Sprint("SET {rich}c ", claims)))
 	h.run(t, fields("SET {drop}stock 1"))
@@ -58,7 +58,7 @@ func claimHeldUnit(t *testing.T, claims int, holderLater time.Duration) (outcome
 	}
 	courier.Stirred(0)
 	go courier.Run(t.Context())
-	time.Sleep(5 * time.Second)
+	time.Sleep(3*time.Second + after)
 	for id := range claims {
 		outcomes = append(outcomes, strings.TrimSpace(string(h.run(t, fields(fmt.Sprint("OUTCOME {rich} ", id))))))
 	}
@@ -67,7 +67,7 @@ func claimHeldUnit(t *testing.T, claims int, holderLater time.Duration) (outcome
 
 func TestAClaimThatAFailoverHasDelayedWaitsForARefund(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		outcomes := claimHeldUnit(t, 3, 300*time.Millisecond)
+		outcomes := claimHeldUnit(t, 3, 300*time.Millisecond, 2*time.Second)
 		if slices.Sort(outcomes); outcomes[0] != "+DONE" || !strings.HasPrefix(outcomes[2], "-REFUSED") {
 			t.Errorf("the claims end in %q", outcomes)
 		}
@@ -77,7 +77,7 @@ func TestAClaimThatAFailoverHasDelayedWaitsForARefund(t *testing.T) {
 // The lane has no room for these to wait aside, so they give up together.
 func TestQueuedClaimsWaitForARefundTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		outcomes := slices.DeleteFunc(claimHeldUnit(t, maxAside+10*window, time.Hour), func(outcome string) bool {
+		outcomes := slices.DeleteFunc(claimHeldUnit(t, maxAside+10*window, time.Hour, 2*time.Second), func(outcome string) bool {
 			return outcome == "+PENDING"
 		})
 		for _, outcome := range outcomes {
@@ -87,6 +87,19 @@ func TestQueuedClaimsWaitForARefundTogether(t *testing.T) {
 		}
 		if len(outcomes) < 10*window {
 			t.Fatalf("only %d claims have ended", len(outcomes))
+		}
+	})
+}
+
+// Promise 6 gives those that wait aside 15 s. The last try may come a pause later.
+//
+//ci:long
+func TestClaimsThatWaitAsideAllEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for id, outcome := range claimHeldUnit(t, maxAside+10*window, time.Hour, longestWait+2*time.Second) {
+			if !strings.Contains(outcome, "may yet be refunded") {
+				t.Fatalf("claim %d is %q", id, outcome)
+			}
 		}
 	})
 }

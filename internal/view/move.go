@@ -70,6 +70,12 @@ func (t *Tenure) Epoch() Epoch { return max(t.Settled, t.Move.Epoch) }
 // HandedOver reports whether its latest move is past its release.
 func (t *Tenure) HandedOver() bool { return t.Stage == Released || t.Stage == Acquired }
 
+// Forfeits reports whether the chain has acquired slots by a move that the managers have since called off, as they may while its disks
+// show as lost (S7). They give it these slots at this epoch. Its rows may then be the last copy of acknowledged writes (C9).
+func (t *Tenure) Forfeits(epoch Epoch, slots Range) bool {
+	return t.Stage == Acquired && t.Move.Epoch+1 == epoch && !slots.Has(t.Move.Slots.First)
+}
+
 // Restart is what the managers knew of a chain's slots when it last restarted from its disks, which may have been old (S6).
 type Restart struct {
 	Epoch Epoch `json:"epoch"`

@@ -15,4 +15,8 @@ Scripts: `apps_tenant_feed_lacks_erasure`. **Partly fixed:** (b) is open.
   To show an erasure to each reader whose patterns could match would give a `t1:*` reader every other tenant's erased tags. A hash of the tag would too, since tags can be guessed.
   To record each key's name as it expires or is deleted would keep those names for good. Receipts know only the writer's patterns, and only for TXNs.
   The tenant does get the `DEL` of each key.
+- **Why no rule in the feed can mend (b).** Take two histories: in one `t1:{p}` is set and expires, and in the other `t2:{p}`. Once the feed has aged, the chain's state is the same in both.
+  The reader of `t1:*` must be told of the erasure in the first, and must not be in the second. So a fix has to keep a row, for good, for each tag that has ever had a key: for every session and lock too.
+  Noting the scopes of the tag's permanent receipts in the erasure's entry would satisfy the script, but no tenant that uses plain commands or UUIDv7s, so it was not built.
+- **Remedy.** Put the tenant at the start of the tag, as docs/security.md advises. A pattern such as `~{t1:*` is told of every erasure of its own.
 - **Test.** `TestATenantIsToldOfAnErasureOfSeveralCalls` in `internal/command`. `test/known/apps_tenant_feed_lacks_erasure.py` is expected to fail, for (b).

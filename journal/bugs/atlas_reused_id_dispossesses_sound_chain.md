@@ -1,6 +1,6 @@
 # A reused chain ID made a rebuild retire a sound chain
 
-Scripts: `atlas_reused_id_dispossesses_sound_chain`. **Fixed.**
+Scripts: `atlas_reused_id_dispossesses_sound_chain`. **Narrowed.**
 
 - **Found by** a new tester of the fixes to [rebuilds](../rebuilding-the-layout.md).
 - **How it showed.** A rebuild missed a split, and a later split got the same ID. When the missing nodes returned, the next rebuild gave that ID every slot between the two ranges, and their chain dropped its rows.
@@ -12,3 +12,4 @@ Scripts: `atlas_reused_id_dispossesses_sound_chain`. **Fixed.**
 - **Cost.** 64 to 256 of a cluster's 32,768 IDs, for each rebuild that a split follows.
 - **What is left.** A rebuild that misses more than 64 of the newest chains can still give one of their IDs out again. If their disks then return, the next rebuild asks for consent as above, and drops nothing unasked.
   No number to pass over is always right, since disks that are old enough hide any number of splits. Random IDs would do, but chains are kept in arrays by ID, and transfers and cursors store it in two bytes.
+  A refusal has nothing to go by: disks from before the splits look exactly like a cluster that never split, so it would bar every split after every rebuild, and no operator could know more. The script in `test/known` shows the reuse.

@@ -1,10 +1,17 @@
 # A chain with a silent member expires nothing while the managers have no majority
 
-Scripts: `audit_no_expiry_in_outage`. **Open.**
+Scripts: `audit_no_expiry_in_outage`. **Partly fixed.**
 
 - **Found by** a tester's record of clients. `07516e4a` has it too.
-- **How it shows.** Two managers die, and then a node. `GET` shows each rental past its end, with a TTL of 0, for the whole outage.
-  The manual said that a chain which "only lacks a member" expires keys without a majority. That is so only if the member has been removed, which it now says.
+- **How it showed.** Two managers died, and then a node. `GET` showed each rental past its end, with a TTL of 0, for the whole outage.
 - **Cause.** An expiry is an entry of the log, and none commits while a member of the view is silent.
-- **Fix.** None has been tried. A replica could hide such keys by its own time, but replicas' times differ, so a key could go and come back (promise 2). To refuse the read would break promise 4.
-  No write is wrong: one that depends on the key finds it gone.
+- **Fix.** A member that has known for 1.3 s that its chain cannot commit refuses a read which names a key or field whose deadline has surely passed (E3).
+  It goes on refusing the outage's deadlines for as long again afterwards, while the head deletes them. The first script and its control then held.
+- **Rejected, by reasoning.** To show the key as gone: clocks differ, and a write that put the deadline off may yet commit, so the key could come back.
+  To refuse at once: every failover would fail some reads. To refuse whatever is long overdue, outage or not: each read of a field would need a lookup and the time, and a mass expiry would fail reads.
+- **Left.** If only one link is cut, the members at its ends know, and the others go on showing the key. The script now stages that, and 3 of 5 showed it.
+  They would have to be told, by a new message, since a chain at rest sends none of its own. That was not built.
+  `SCAN`, `DBSIZE`, `TAGSCAN` and `TAGEXPORT` name no key, and still include such keys.
+- **Test.** `TestAnOutageShowsNoKeyPastItsDeadline` in `test`, `TestAReadIsRefusedOnlyIfItWouldShowWhatAnOutageHasKept`, the story `internal/chain/testdata/expiry`, and the simulator's check `NotStranded` with its mutant.
+- **Cost.** A key whose expiry is due now counts as dirty for promise 4. One due field refuses reads of its whole hash, such as `HGETALL`, but not of other fields by name.
+  Every read loads one more atomic. In an outage, and after it until the replica next has work, a read also takes the time and one lookup for each key. Not timed.

@@ -15,6 +15,9 @@ Scripts: `callers_k19_scan_tour_short`. **Fixed.**
 - **Not chosen.** Covering everything for an hour after each start needs no file, but repeats every key once for each master.
 - **Cost.** One sync when a node begins to stand in. For at least an hour after a rebuild, each master's `SCAN` and `KEYS` cover
   the whole cluster.
-- **What is left.** A stand-in that comes back with an empty folder, and the limits of an hour and of ten minutes.
+- **An empty folder.** A stand-in that came back with one had lost the file. It cannot tell that from being new, and to cover everything on each new node would repeat keys in every new cluster.
+  A manager can tell: when the node connects, before its report is heard, the map has its name or not. The manager's first message says so, and the node then stands in for every slot, and syncs that before it claims the folder.
+  So for at least an hour, such a node's `SCAN` and `KEYS` cover the whole cluster.
+- **What is left.** The limits of an hour and of ten minutes. [Some wiped nodes are not told](tide_tour_misses_replaced_master.md).
 - **Test.** `TestAStandInCoversItsChainAfterARestart` and `TestAMasterScansWhatAClientMayTakeItToHead` in `internal/server`, and
-  `TestAfterARebuildAnyNodeMayHaveBeenAHead` in `internal/plan`.
+  `TestAfterARebuildAnyNodeMayHaveBeenAHead` in `internal/plan`. `TestANodeThatHasLostItsFolderScansEveryChainAndANewOneNone` in `test`.

@@ -10,3 +10,17 @@
 - **Mended in part.** A write that waits 1.3 s for a disk gets `INDOUBT`, and the same wait started a move's whole copy again. Copies now outlast that: see [the second look](../growing-under-load.md#a-second-look).
   A later run finished its splits with no error. But its machine gave 484,000 a second and its disk never stalled, so it does not show that this bug is gone. Its p99s were still 3 to 19 times the usual.
 - **What to do.** Grow before the cluster is that busy, or in a quiet hour.
+
+## Beside `07516e4a`
+
+`PLAYERS=15000 WARMUP=2s WITHIN=300s bench/measure grow`, in turn on 32 quiet cores. No run failed a request, and each ended all 64 moves.
+
+| Build | Operations a second | The longest request, ms | The whole run, s |
+|---|---|---|---|
+| `07516e4a` | 464,743, 517,733, 561,802 | 440, 281, 276 | 213, 226, 235 |
+| `e1856781` | 554,078, 505,768, 536,595 | 169, 232, 545 | 257, 243, 271 |
+
+The release passes too, so these runs do not show that the bug is gone: it was seen with 100,000 players, and a disk that stalled.
+
+An earlier set had a limit of 220 s, which killed two runs of each build, and left their data behind. The release's first run failed nothing at 473,000 a second.
+The last of `e1856781` got 26.6 million `NOSPACE` at 573,000, and did not finish merging. A run takes 16 or 17 GB, and such a machine has 78 free, so four runs' leftovers explain that.

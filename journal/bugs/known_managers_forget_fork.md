@@ -16,3 +16,5 @@ Scripts: `known_managers_forget_fork`. **Partly fixed.** The rest is an assumpti
   `test/known/known_managers_forget_fork.py` shows what is left. `TestNeitherOfTwoHistoriesTakesWrites` in `test`, for the reads after the alarm.
 - **Cost.** If most managers reboot while most witnesses are dead, a chain that is down to one or two members waits for a witness, or for `picket node lost`.
   A container or a sandboxed service is mounted anew at each start, which counts as a reboot. See also `known_halted_chain_reads`.
+- **The manual** for a while said only that "members" must be cut off. It now says how many, by reading `awaitsBar` and `vouchForFolder`: most members need no bar,
+  fewer need half of the witnesses to release it, and managers that pass for sure release it for a lone member.

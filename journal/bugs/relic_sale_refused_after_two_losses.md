@@ -1,6 +1,6 @@
 # With the buyer's and the seller's chains both lost, a sale that has paid a payee can end as refused
 
-Scripts: `relic_sale_refused_after_two_losses`. **Fixed.**
+Scripts: `relic_sale_refused_after_two_losses`. **Narrowed.**
 
 - **Found by** the fix of [its sibling](relic_pending_sale_ended_without_seller.md), which leaves this case.
 - **Promise.** A transfer happens on all sides or on none.
@@ -13,3 +13,5 @@ Scripts: `relic_sale_refused_after_two_losses`. **Fixed.**
 - **Test.** `TestASaleStaysDoneThoughItsRestoredSellerLacksTheGoods` in `internal/backup`, in both orders.
 - **Cost.** The restore reads the seller's chain's files once more, if there is such a sale. A half that needs goods from another pending transfer is listed, though it might have run.
 - **What is left.** With `--partial`, or if a client takes the goods between the opening and the delivery, the half can still be refused. Its line then says to take the payees' pay back.
+  [`OUTCOME` now tells](cargo_listed_sale_has_no_outcome.md) whether that is needed. The script in `test/known` shows the case of `--partial`.
+  To store the verdict in the parcel, and settle as done whatever the seller says, was rejected by reasoning. The goods went with the seller's lost writes, so the sale is no more whole, and `OUTCOME` would hide which sales need mending.

@@ -13,5 +13,8 @@ Scripts: `scripts_powers_differ`. **Fixed.**
   `TestMathAgreesWithRedisToTheLastPlace` in `internal/script`.
 - **Cost.** A power takes 0.67 µs on a busy core (`BenchmarkPow`), and each of these functions is charged 8 more steps.
 - **Left.** 1 to 6 of 2,000 random calls of each function differ from glibc 2.36 in the last bit. In the one that we worked out
-  with 60 digits, `exp(log(742))`, it was glibc that missed the nearest float. `sinh`, `cosh`, `tanh` and angles beyond 2^45 are
+  with 60 digits, `exp(log(742))`, it was glibc that missed the nearest float. A tester found 15 of 9,600
+  whole powers apart from Valkey's. Against exact fractions, for bases 1 to 400 and exponents -20 to 100, ours was the nearest float
+  in all 48,400, and glibc's missed it in 78. Half of those are ties, which IEEE 754 rounds to even: its `10^23` is not `1e23`.
+  `TestWholePowersAreTheNearestFloat` pins ours. `sinh`, `cosh`, `tanh` and angles beyond 2^45 are
   still Go's.

@@ -1,6 +1,6 @@
 # A script far within its limits freezes its head for seconds, so that node is thrown out of every chain that it is in
 
-Scripts: `scripts_short_script_unseats_node`. **Fixed, but the script is still slow.**
+Scripts: `scripts_short_script_unseats_node`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `scripts`.
 - **How it showed.** Promise (docs/architecture.md, Threads; docs/commands.md, Limits): no request delays another chain's leases,
@@ -17,4 +17,4 @@ Scripts: `scripts_short_script_unseats_node`. **Fixed, but the script is still s
   request leaves the replica's lock after its first listing. They count toward no limit: their number differs from node to node, and a verdict must not.
 - **Test.** `TestAListingIsChargedForTheDeletedFieldsThatItPassesOver`, in internal/store.
 - **Cost.** A few interface checks for each write, and a copy of the iterator's counters for each listing of a large key at the head.
-- **Still open.** The script is no quicker, so it holds its own chain's writes for seconds, until a compaction has dropped the tombstones.
+- **The script was no quicker** for this. [A later fix](scripts_deleted_members_hold_chain.md) deals with that.

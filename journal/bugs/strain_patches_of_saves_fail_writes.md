@@ -1,6 +1,6 @@
 # Small patches of large values fail other writes
 
-Scripts: `strain_patches_of_saves_fail_writes`. **Open.**
+Scripts: `strain_patches_of_saves_fail_writes`. **Open.** A fix was made, and undone.
 
 - **Found by** independent testing of `07516e4a`, in its part `strain`.
 - **How it showed.** Promise (docs/commands.md, Overload; docs/runbook.md, PicketRequestsFailing): load alone causes no error; a
@@ -9,9 +9,16 @@ Scripts: `strain_patches_of_saves_fail_writes`. **Open.**
   no error. What comes: many patches, and at times the bystander's writes, get INDOUBT. The write window counts a request's own
   bytes, and not the megabyte that it logs, so all 300 are let in at once. --control has the same clients SET the whole save,
   which is more work for the same cores and disk. Nothing fails.
-- **Cause.** By reading: `takeTurn` (server/pipeline/limits.go) charges the write window for the request's bytes, and not for the
-  megabyte that it logs.
-- **Fix.** One attempt was withdrawn. A short write that would log 64 KiB to 1 MiB was thrown away, like one whose reply has outgrown its room, and ran
-  again as a large call that paid the window for its room. The script held in its one run. But the change failed `TestAWriteWhoseReplyKeepsGrowingGetsItsRoom`.
-  The control also failed 48 of 550 writes in its one run, on four cores that other tests were using; that was not looked into.
+- **Cause.** `takeTurn` (server/pipeline/limits.go) charged the write window for the request's bytes, and not for the megabyte that
+  it logs. Also, a window that gave no turn for 100 ms let one write of every client pass, of any size. That is meant for a stalled
+  chain, but a busy machine looks the same.
+- **The fix that was undone** (`7794b7a9`). Only a run shows what a write logs. If that is over 64 KiB more than twice its size, the head's node lends it the bytes, up
+  to eight windows in all (`Window.Lend`). Beyond that the run is thrown away, like one whose reply has outgrown its room. It runs
+  again once the client's own node has had a turn for what it logs. A stuck window lets writes
+  of over 64 KiB pass at eight windows for each 100 ms, which is 40 MiB a second by default. Transfers still pay only for their words.
+- **Tried.** Throwing away every such run made a lone APPEND run twice, and failed `TestAWriteWhoseReplyKeepsGrowingGetsItsRoom`.
+  With loans but no pace, 33 of 791 and 1 of 755 writes still failed, against 137 of 626 before. With both, none of about 900 failed
+  in each of four runs, on four shared cores.
+- **Why it was undone.** It caused [two](plumb_patches_hold_up_large_reads.md) [regressions](plumb_failover_holds_other_saves.md) that were mended, and [a third](plumb_forwarded_patches_fail.md) whose cause was not found.
+  That one failed writes which `07516e4a` takes. This bug needs fewer clients, but the release has it too.
 - **Test.** `test/known/strain_patches_of_saves_fail_writes.py`, which is expected to fail.

@@ -1,28 +1,27 @@
-"""A chain that loses a member while the managers have no majority expires nothing, and reads go on showing the keys.
+"""With no manager majority, a member that does not know that its chain is stuck goes on showing expired keys.
 
-Promise (D4, expiry.md): "A chain that only lacks a member expires keys even with no manager majority."
-Steps: a rental of 5 s in each chain. Two managers are killed, and then one node of five. The rentals are read 15 s after their end.
-Expected: nil. Comes: every rental, for as long as the outage lasts.
---control: the node dies first, and has been removed from its chains when the managers go.
+Steps: a rental of 5 s. Two managers are killed, and the link between the head and the next member is cut. The rental is read at each member 10 s after its end.
+Expected: nil or an error. Comes: the rental, from the three members that still hear every mate.
+--control: the head dies instead, which every member notices.
 """
 import time
 from lib import CONTROL, Cluster, run, say, until
 
 
 def story():
-    with Cluster(5, 5) as c:
-        until("lifetimes", lambda: c.each_chain("n1", "SET", "kart", "EX", 5) == ["OK"] * 5)
-        if CONTROL:
-            c.stop("n5")
-            time.sleep(2.5)
+    with Cluster(5, 1) as c:
+        members = c.members(0)
+        until("lifetimes", lambda: c.ask("n1", "SET", "rental", "kart", "EX", 5) == "OK")
         c.stop("m1", "m2")
-        if not CONTROL:
-            time.sleep(1)
-            c.stop("n5")
-        time.sleep(19)
-        say(shown := c.each_chain("n1", "GET"), c.each_chain("n1", "PTTL"))
+        time.sleep(1)
+        if CONTROL:
+            c.stop(members[0])
+        else:
+            c.cut([members[:2]])
+        time.sleep(14)
+        say(shown := [c.ask(n, "GET", "rental") for n in members])
         if "kart" in shown:
-            return f"{shown.count('kart')} of 5 rentals are shown 15 s after their end"
+            return f"{shown.count('kart')} of 5 members show a rental 10 s after its end"
 
 
 run(story)

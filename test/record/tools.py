@@ -1,7 +1,7 @@
 """Picket's own commands, run beside the load and after it."""
 import json, os, random, subprocess, threading, time
 from concurrent.futures import ThreadPoolExecutor
-from faults import OUT, nap, note, pick, rnd
+from faults import OUT, TLS, nap, note, pick, rnd
 from lib import ENV, PICKET, Cluster, until
 from recover_lib import lose
 
@@ -14,6 +14,7 @@ class Tools:
         self.log = open(os.path.join(OUT, "tools.txt"), "w")
         self.lines = open(os.path.join(OUT, "feed.jsonl"), "w")
         self.feed = ["feed", "--addr", ",".join(f"127.0.0.1:{c.ports[n]}" for n in c.nodes()), "--cursors", c.path("cursors")]
+        self.feed += ["--tls-ca", os.environ["CA"]] if TLS else []
         self.threads = [threading.Thread(target=f, daemon=True) for f in (self.follow, self.back_up, self.archive)]
         for t in self.threads:
             t.start()
@@ -86,7 +87,11 @@ class Tools:
                 restored.add(chain)
             return self.c.picket("status", "--wait=3s")[0] == 0
 
-        until("the restored chains to serve", restore_the_lost, 90)
+        try:
+            until("the restored chains to serve", restore_the_lost, 90)
+        finally:
+            note("status after the restores:", self.c.problems() or "clean", "; unwritable:", [ch["id"] for ch in self.c.status()["chains"] if not ch["writable"]],
+                 "; lost and slotless:", [ch["id"] for ch in self.c.status().get("slotless_chains") or [] if ch.get("lost")])
         dump(self.c, began, time.time(), "chain")
         repeat()
 

@@ -71,42 +71,6 @@ func withDeposedHeadAlive(r *run) {
 	r.heal()
 }
 
-// beforeRemoval is the worst case: the node dies when nobody can remove it.
-func beforeRemoval(r *run) {
-	victim := r.anyNode()
-	o := r.planOutage("a death after the majority went", victim)
-	o.begin()
-	r.kill(victim)
-	o.endureDeaths(history.Now())
-}
-
-// beforeAnyView has two nodes die first, and the majority go before it has heard of that.
-func beforeAnyView(r *run) {
-	victims := r.shuffled(r.nodes())[:2]
-	o := r.planOutage("two deaths just before the majority went", victims...)
-	live := r.nodes().without(victims...)
-	r.setLanes(live, r.managers(), blocked)
-	r.kill(victims...)
-	died := history.Now()
-	o.begin()
-	r.setLanes(live, r.managers(), open)
-	o.endureDeaths(died)
-}
-
-// endureDeaths is the rest of an outage in which the failed nodes are still in their chains' views.
-func (o *outage) endureDeaths(died history.Time) {
-	o.since, o.managerHeard = died, died
-	expectRefusals := o.writeOnceNoticed()
-	o.endure()
-	expectRefusals()
-	late := o.census(o.nodes().without(o.failed...))
-	for _, c := range o.before.Chains {
-		o.claim(history.Tested, "no view was issued before those outages").Case(late.newest(c.ID) == c.View, "chain %d has view %d", c.ID, late.newest(c.ID))
-	}
-	o.end(o.dead...)
-	o.start(o.failed...)
-}
-
 // withOutsiderTold lets just one node hear of the new views, and no manager speak again.
 // The chains that it is not in can learn of theirs only because it passes them on (V3).
 func withOutsiderTold(r *run) {

@@ -50,14 +50,21 @@ func (o *outage) begin() {
 }
 
 // endure sits the outage out, and holds each kind of chain to what is promised of it.
-func (o *outage) endure() {
+func (o *outage) endure() { o.endureFrom(o.awaitSpread()) }
+
+// awaitSpread returns once every live node has every view, with what they know then.
+func (o *outage) awaitSpread() (history.Time, census) {
 	// Only now may the last manager speak again, so the nodes have told each other (V3).
 	o.sleep(spreadLeases / 2)
 	live := o.nodes().without(o.failed...)
 	o.setLanes(o.managers(), live, open)
 	o.managerHeard = cmp.Or(o.managerHeard, history.Now())
 	o.sleep(spreadLeases / 2)
-	spread, early := history.Now(), o.census(live)
+	return history.Now(), o.census(live)
+}
+
+func (o *outage) endureFrom(spread history.Time, early census) {
+	live := o.nodes().without(o.failed...)
 	o.sleep(outageLeases - spreadLeases)
 	late := o.census(live)
 	o.expectNoNewView(early, late)

@@ -21,7 +21,7 @@ func (o *outage) headsNotice() *history.Finding {
 
 // writeOnceNoticed sends a write to each chain that has just lost its tail, as soon as its head
 // must know. The probes would miss a late head: each is still waiting for its first write.
-func (o *outage) writeOnceNoticed() (expectRefusals func()) {
+func (o *outage) writeOnceNoticed() (expectRefusals func(reordered chains)) {
 	type lateWrite struct {
 		chain view.ChainID
 		head  *line
@@ -46,10 +46,12 @@ func (o *outage) writeOnceNoticed() (expectRefusals func()) {
 		}
 		writing.Wait()
 	})
-	return func() {
+	return func(reordered chains) {
 		finish()
 		for _, w := range writes {
-			o.headsNotice().Case(strings.HasPrefix(w.reply, "-UNAVAILABLE"), "the head of chain %d answered %q: %v", w.chain, w.reply, w.err)
+			if reordered[w.chain] == nil {
+				o.headsNotice().Case(strings.HasPrefix(w.reply, "-UNAVAILABLE"), "the head of chain %d answered %q: %v", w.chain, w.reply, w.err)
+			}
 		}
 	}
 }

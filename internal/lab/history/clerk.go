@@ -62,6 +62,7 @@ func (d *desk) post(ctx context.Context, c *conn) bool {
 	if err != nil {
 		return false
 	}
+	watchFailed := fmt.Sprint(replies[0]) != "OK"
 	if posting.Seen, err = strconv.ParseInt(fmt.Sprint(replies[1]), 10, 64); err != nil {
 		if posting.fail(replies[1]); posting.Outcome == Unexpected {
 			d.record(posting)
@@ -77,7 +78,9 @@ func (d *desk) post(ctx context.Context, c *conn) bool {
 		if steps, _ := replies[4].([]any); len(steps) == 3 {
 			posting.Outcome, posting.ID = OK, fmt.Sprint(steps[1])
 			d.learn(posting.Seen + 1)
-		} else if posting.Outcome = Refused; replies[4] != nil {
+		} else if replies[4] == nil || watchFailed && strings.HasPrefix(fmt.Sprint(replies[4]), "EXECABORT Transaction discarded because a WATCH") {
+			posting.Outcome = Refused
+		} else {
 			posting.fail(replies[4])
 		}
 	}

@@ -177,3 +177,5 @@ func (n *node) timeOfDay() time.Duration {
 }
 
 func (r *replica) TimeOfDay() (kv.Timestamp, kv.Doubt) { return r.day.Read().At(r.time()) }
+
+func (r *replica) Stranded() kv.Timestamp { return r.logic.Gate().Stranded() }

@@ -91,6 +91,11 @@ func (m *mover) Peek(look func(*chain.Replica))  { look(m.logic) }
 
 func (m *mover) TookOver(view.Move, int64, time.Duration) {}
 
+func (m *mover) KeepState() error {
+	m.SetAside(m.stored().entries[:m.stored().applied])
+	return nil
+}
+
 func (m *mover) NoteReleased(order view.Move) {
 	m.moves.releases[release{m.node, int(m.life), order}] = true
 }

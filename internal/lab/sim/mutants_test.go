@@ -128,6 +128,7 @@ var edits = []edit{
 	{"E3 the duty deletes by the earlier time", "duty/expiry.go", "turn.Earliest(), e.next, e.batch", "turn.Time, e.next, e.batch"},
 	{"E4 a write deletes by the earlier time", "command/overdue.go", "x.expireOverdue(r, x.turn.Earliest())", "x.expireOverdue(r, x.turn.Time)"},
 	{"E3 a read does not go by its clock", "command/keys.go", "if x.kind(key).exists() {", "if at := x.deadline(key, nil); x.kind(key).exists() && (at == noDeadline || at > x.now()) {"},
+	{"E3 an outage shows no key past its deadline", "chain/stranded.go", "r.gate.stranded.Store(allStranded)", "r.gate.stranded.Store(0)"},
 	{"E3 a new head looks at the schedule", "duty/expiry.go", "next: command.FirstAlarm(), ", ""},
 	{"F1 a cursor is the last entry that was given", "command/feed.go", "next := f.cursor(at)", "next := f.cursor(newest)"},
 	{"F4 a head counts only its own time", "duty/running.go", "if r.started {", "if true {"},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -27,6 +28,11 @@ type rental struct {
 // rent is one turn of a client who takes out rentals. Nothing waits for the reply: the oracle sees what commits.
 func (o *oracle) rent() {
 	o.after(o.upTo(o.leases(2)), o.rent)
+	for _, r := range o.rentals {
+		if r.committed && !r.gone && r.earliest < o.now+time.Second {
+			r.glanceLate()
+		}
+	}
 	o.clients.orders++
 	a, id := oneOf(o.world, o.accounts...), fmt.Sprint("rental-", o.clients.orders)
 	term := oneOf(o.world, o.upTo(o.leases(1)), o.upTo(o.leases(5)), longTerm).Truncate(ms) + ms
@@ -54,11 +60,38 @@ func (r *rental) isIn(state kv.Reader, clock kv.Clock) bool {
 	return number(r.exists.Read(state, clock, command.RESP2, nil)) == 1
 }
 
+// isRefusedBy reports whether the replica will show the rental neither as there nor as gone.
+func (r *rental) isRefusedBy(at *replica) bool {
+	return bytes.HasPrefix(r.exists.Read(at.stored().open(), at, command.RESP2, nil), []byte("-UNAVAILABLE"))
+}
+
+// glanceLate sees that a member which has long known of an outage refuses the rental, if and only if its deadline has passed.
+func (r *rental) glanceLate() {
+	for _, at := range r.oracle.replicas {
+		if at.place() < 0 || at.paused || at.stored() == nil { // Asking the gate would count as a read.
+			continue
+		}
+		now, doubt := at.TimeOfDay()
+		if !r.isIn(at.stored().open(), now) {
+			continue
+		}
+		due := kv.Timestamp(number(r.deadline.Read(at.stored().open(), now, command.RESP2, nil))) <= now-doubt.Span
+		settings := at.logic.Settings()
+		outage := at.logic.BlockedFor() > settings.Timing().Patience()+time.Second
+		if refused := r.isRefusedBy(at); refused && !due || !refused && due && outage {
+			at.fail(NotStranded, "%v refuses %s: %t, which is due: %t", at, r.name, refused, due)
+		}
+	}
+}
+
 // glance asks every replica that would answer at once, and each by its own clock.
 func (r *rental) glance() {
 	for _, at := range r.oracle.replicas {
 		gate := at.logic.Gate()
 		if ticket, ok := gate.Admit(r.exists.Keys(), at.time()); !ok || at.paused || !r.committed || !gate.Confirm(at.time(), ticket) {
+			continue
+		}
+		if r.isRefusedBy(at) {
 			continue
 		}
 		there := r.isIn(at.stored().open(), at)

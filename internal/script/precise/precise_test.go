@@ -1,6 +1,9 @@
 package precise
 
-import "testing"
+import (
+	"math/big"
+	"testing"
+)
 
 func TestPowersThatAreWholeNumbersAreExact(t *testing.T) {
 	for root := 1.0; root < 1500; root++ {
@@ -14,5 +17,17 @@ func TestPowersThatAreWholeNumbersAreExact(t *testing.T) {
 func BenchmarkPow(b *testing.B) {
 	for b.Loop() {
 		Pow(1.15, 73.5)
+	}
+}
+
+func TestWholePowersAreTheNearestFloat(t *testing.T) {
+	for base := int64(2); base <= 150; base++ {
+		exact := big.NewRat(1, 1)
+		for exponent := 1.0; exponent <= 100; exponent++ {
+			want, _ := exact.Mul(exact, big.NewRat(base, 1)).Float64()
+			if got := Pow(float64(base), exponent); got != want {
+				t.Errorf("%d^%v is %v, want %v", base, exponent, got, want)
+			}
+		}
 	}
 }

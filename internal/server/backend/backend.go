@@ -220,6 +220,15 @@ func (r Redirection) Error() string { return "MOVED " + string(r) }
 // Another node gets the head's name, and a client its address.
 func (n *Node) Redirect(slot view.Slot, toNode bool) error {
 	m := n.Map()
+	if _, overdue := n.HeadSilent(m.ChainOf(slot)); overdue && toNode && m.ReleaseOf(slot) == nil {
+		return chain.ErrMemberMissing
+	}
+	return n.RedirectRead(slot, toNode)
+}
+
+// RedirectRead is Redirect for a request that any member may serve. A silent head is no reason to refuse that.
+func (n *Node) RedirectRead(slot view.Slot, toNode bool) error {
+	m := n.Map()
 	v := n.View(m.ChainOf(slot))
 	if len(v.Members) == 0 {
 		return ErrNoView
@@ -228,9 +237,6 @@ func (n *Node) Redirect(slot view.Slot, toNode bool) error {
 	if toNode {
 		if move := m.ReleaseOf(slot); move != nil {
 			return Redirection(fmt.Sprintf("%d "+releaseFormat+" %s", slot, move.Slots.First, move.Slots.Last, move.From, move.To, move.Epoch, head))
-		}
-		if _, overdue := n.HeadSilent(v.Chain); overdue {
-			return chain.ErrMemberMissing
 		}
 		return Redirection(fmt.Sprintf("%d %s", slot, head))
 	}

@@ -20,6 +20,8 @@ func TurnedAway(err error) bool {
 type Detour struct {
 	node   string      // where to try instead
 	within view.Number // a newer view overrules it
+	// uselessHead is the head, by this view or its own word, and has turned a read away.
+	uselessHead string
 }
 
 // In returns the node to try in place of the view's choice, or "".
@@ -31,24 +33,32 @@ func (d *Detour) In(v *view.View) string {
 }
 
 // Forget ends a detour, which may lead nowhere.
-func (d *Detour) Forget() { d.node = "" }
+func (d *Detour) Forget() { d.node, d.uselessHead = "", "" }
 
 // Learn follows a request of node self that was turned away at node failed. The next try goes to the head that
 // it was told of, or else to the member after the one that failed, which will serve it or name the head.
-func (d *Detour) Learn(v *view.View, self, failed string, write bool, err error) {
+// Any member will do for a read, so that passes over the nodes that do not answer, and is not led back to a head that cannot serve it.
+func (d *Detour) Learn(v *view.View, self, failed string, write bool, err error, answers func(node string) bool) {
 	nodes := v.Nodes()
 	if len(nodes) == 0 {
 		return
 	}
-	switch head, _ := err.(Moved); {
+	worthTrying := func(node string) bool { return node != failed && (write || node == self || answers(node)) }
+	head, _ := err.(Moved)
+	if !write && (failed == nodes[0] || failed == string(head)) {
+		d.uselessHead = failed
+	}
+	switch {
 	case write && d.within != v.Number && failed != nodes[0]: // The view changed on the way.
 		d.node = nodes[0]
-	case head != "" && string(head) != failed:
+	case head != "" && worthTrying(string(head)) && (write || string(head) != d.uselessHead):
 		d.node = string(head)
 	case !write && errors.Is(err, ErrUnreachable) && !v.Names(self):
 		d.node = "" // MemberToRead now avoids the one that failed.
 	default:
-		d.node = nodes[(slices.Index(nodes, failed)+1)%len(nodes)]
+		next := slices.Index(nodes, failed) + 1
+		inTurn := slices.Concat(nodes[next:], nodes[:next])
+		d.node = inTurn[max(slices.IndexFunc(inTurn, worthTrying), 0)]
 	}
 	d.within = v.Number
 }

@@ -181,7 +181,7 @@ type Link struct {
 
 	mu      sync.Mutex
 	broken  bool
-	out     []byte
+	out     batch
 	calls   map[uint64]pending // those that await a reply, by number
 	paused  int
 	newest  uint64 // the number of the newest call
@@ -195,7 +195,12 @@ type pending struct {
 }
 
 // Send does not block. Its callers bound what a link holds. They say if the client has an earlier call on the slot under way.
-func (l *Link) Send(call Call, behind bool) {
+func (l *Link) Send(call Call, behind bool) { l.send(call, behind, false) }
+
+// SendLasting is Send for a call whose words never change, even after it has ended. The link keeps no copy of them.
+func (l *Link) SendLasting(call Call, behind bool) { l.send(call, behind, true) }
+
+func (l *Link) send(call Call, behind, lasting bool) {
 	client, credit := call.Credit()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -205,7 +210,7 @@ func (l *Link) Send(call Call, behind bool) {
 	}
 	l.newest++
 	l.calls[l.newest] = pending{Call: call}
-	l.queue(Note{Kind: Request, ID: client, Credit: credit, Behind: behind && l.Writes}, call.Words())
+	l.outgoing().add(Note{Kind: Request, ID: client, Credit: credit, Behind: behind && l.Writes}, call.Words(), lasting)
 }
 
 // Abandon says that a client no longer wants its calls on a slot. They end as usual, but may have no effect.
@@ -216,15 +221,18 @@ func (l *Link) Abandon(client uint64, slot view.Slot) {
 func (l *Link) tell(note Note) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue(note, nil)
+	l.queue(note)
 }
 
 // queue is called with l.mu held.
-func (l *Link) queue(note Note, words [][]byte) {
-	if len(l.out) == 0 {
+func (l *Link) queue(note Note) { l.outgoing().add(note, nil, false) }
+
+// outgoing returns the batch to add to, which will be written once l.mu has been released.
+func (l *Link) outgoing() *batch {
+	if len(l.out.encoded) == 0 {
 		l.wake.Wake()
 	}
-	l.out = note.append(l.out, words)
+	return &l.out
 }
 
 // Paused is a call that the other node has paused. It must get one of Resume and Drop.
@@ -245,7 +253,7 @@ func (p *Paused) Resume() {
 		return
 	}
 	l.calls[p.number] = p.call
-	l.queue(Note{Kind: Resume, ID: p.number}, nil)
+	l.queue(Note{Kind: Resume, ID: p.number})
 }
 
 // Drop ends the call, with no further report on it.
@@ -254,7 +262,7 @@ func (p *Paused) Drop() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.paused--
-	l.queue(Note{Kind: Drop, ID: p.number}, nil)
+	l.queue(Note{Kind: Drop, ID: p.number})
 }
 
 // failAll ends the link. A write that may have left this node is in doubt (W4).
@@ -268,7 +276,7 @@ func (l *Link) failAll() {
 			call.Done(ErrUnreachable)
 		}
 	}
-	l.broken, l.calls, l.out = true, nil, nil
+	l.broken, l.calls, l.out = true, nil, batch{}
 }
 
 // carry runs the link until it breaks or idles.
@@ -302,7 +310,7 @@ func (l *Link) greet(socket net.Conn, by time.Time) error {
 }
 
 func (l *Link) writeRequests(ctx context.Context, socket net.Conn) error {
-	var batch []byte
+	var leaving batch
 	for {
 		select {
 		case <-l.wake:
@@ -310,20 +318,17 @@ func (l *Link) writeRequests(ctx context.Context, socket net.Conn) error {
 			return nil
 		}
 		l.mu.Lock()
-		batch, l.out = l.out, batch[:0]
+		leaving, l.out = l.out, leaving
 		before := l.written
 		l.written = l.newest
 		l.mu.Unlock()
-		if n, err := socket.Write(batch); err != nil {
+		if n, err := leaving.writeTo(socket); err != nil {
 			if n == 0 { // Nothing of this batch left, so its writes are not in doubt.
 				l.mu.Lock()
 				l.written = before
 				l.mu.Unlock()
 			}
 			return err
-		}
-		if cap(batch) > keptBatch {
-			batch = nil
 		}
 	}
 }
@@ -391,7 +396,7 @@ func (l watched) Read(p []byte) (int, error) {
 		if len(l.calls) > 0 {
 			l.giveBack(silent >= readSilence && !l.Writes)
 			silent += PingEvery
-			l.queue(Note{Kind: Ping}, nil)
+			l.queue(Note{Kind: Ping})
 		} else if l.paused == 0 {
 			idle += PingEvery
 			l.broken = idle >= linkIdle // Under the lock, so that closing puts no write in doubt.

@@ -77,19 +77,15 @@ func ParseNote(word []byte) (Note, bool) {
 	return Note{NoteKind(word[0]), id &^ behindBit, int(binary.BigEndian.Uint32(word[9:])), id&behindBit != 0}, true
 }
 
-// append encodes the note, and the words of its request if it has one.
-func (n Note) append(out []byte, words [][]byte) []byte {
+// append encodes the note, which so many words of its request must follow.
+func (n Note) append(out []byte, words int) []byte {
 	note := [noteSize]byte{byte(n.Kind)}
 	if n.Behind {
 		n.ID |= behindBit
 	}
 	binary.BigEndian.PutUint64(note[1:], n.ID)
 	binary.BigEndian.PutUint32(note[9:], uint32(n.Credit))
-	out = command.AppendBulk(command.AppendArray(out, 1+len(words)), note[:])
-	for _, word := range words {
-		out = command.AppendBulk(out, word)
-	}
-	return out
+	return command.AppendBulk(command.AppendArray(out, 1+words), note[:])
 }
 
 // doubt is another node's chain.ErrInDoubt, in its own words.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/wait"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	diskReaders = 32
 	// pieceMakers are few, since a piece may be mostly work for a core, which the rest of the node needs too.
 	pieceMakers = 4
+	// scriptMakers are as many of them as one user's scripts may have. A script may keep one busy for 0.2 s.
+	scriptMakers = pieceMakers - 1
 )
 
 // diskPool runs the reads that memory cannot serve, fetches the keys of writes, and makes large replies, whole or in pieces.
@@ -21,6 +24,7 @@ type diskPool struct {
 	// The budget bounds the queues long before they are full.
 	awaited, ahead, pieces chan *call
 	movedAt                atomic.Int64 // the uptime at which a read last ended
+	scriptTurns            sync.Map     // a *wait.Semaphore of scriptMakers for each user's name
 
 	running sync.WaitGroup
 	close   func()
@@ -32,6 +36,7 @@ func newDiskPool(node *backend.Node) *diskPool {
 		d.running.Go(func() {
 			for c := range d.pieces {
 				c.readPiece()
+				c.scriptTurn.Release()
 				c.Done(nil)
 			}
 		})
@@ -63,6 +68,24 @@ func (d *diskPool) next() (c *call) {
 	case c = <-d.ahead:
 	}
 	return c
+}
+
+// roomForPiece is makeRoom for a piece of a local read. One that is to run a script first takes a turn among
+// its user's scripts, so that those wait in neither the queue for memory nor that for the piece makers.
+// It keeps its turn only while it waits for memory, and never while it waits for its client or another node.
+func (p *Pipeline) roomForPiece(c *call) bool {
+	memory := p.shared.Budget.Replies
+	if c.stream != nil || !c.request.HasScript() {
+		return !p.pausing(c.lane) && p.makeRoom(c, memory)
+	}
+	turns, _ := p.shared.disk.scriptTurns.LoadOrStore(c.request.User().Name(), wait.NewSemaphore(scriptMakers))
+	if p.pausing(c.lane) || !p.placeReply(c) {
+		c.scriptTurn.Release()
+	} else if p.claim(c, &c.scriptTurn, turns.(*wait.Semaphore), 1) {
+		return p.claim(c, &c.claim, memory, c.room)
+	}
+	c.claim.Release()
+	return false
 }
 
 func (p *Pipeline) sendToDisk(c *call) {

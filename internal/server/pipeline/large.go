@@ -147,6 +147,7 @@ func (c *call) endLarge() {
 		c.far.Drop()
 	}
 	c.stream, c.far = nil, nil
+	c.scriptTurn.Release()
 }
 
 // relay is the forwarding node's side of a paused call. It passes on the piece

@@ -108,6 +108,11 @@ func (p *Pipeline) hasRoom(bytes int) bool {
 // The call at the front of the reply queue never waits for the others' memory, so the queue always moves.
 // Only that call may have a large reply, since no other's could be sent.
 func (p *Pipeline) makeRoom(c *call, memory *wait.Semaphore) bool {
+	return p.placeReply(c) && (!c.large() || p.claim(c, &c.claim, memory, c.room))
+}
+
+// placeReply is the part of makeRoom that depends on the call's own connection.
+func (p *Pipeline) placeReply(c *call) bool {
 	switch {
 	case p.conn.FromNode && c.room > c.credit:
 		p.askForCredit(c)
@@ -121,7 +126,7 @@ func (p *Pipeline) makeRoom(c *call, memory *wait.Semaphore) bool {
 		p.block(c.lane)
 		return false
 	}
-	return !c.large() || p.claim(c, &c.claim, memory, c.room)
+	return true
 }
 
 // claim has one of a call's claims cover so many bytes, or else blocks its lane and returns false.

@@ -141,7 +141,10 @@ func (p *Pipeline) runRead(c *call) bool {
 			return false
 		}
 		c.room = pieceRoom
-		fallthrough
+		if !p.roomForPiece(c) {
+			return false
+		}
+		p.sendToDisk(c)
 	case readDisk:
 		if p.pausing(c.lane) || !p.makeRoom(c, p.shared.Budget.Replies) {
 			return false

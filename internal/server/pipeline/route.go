@@ -96,7 +96,11 @@ func (p *Pipeline) reroute(l *slotLane) {
 	if link := l.Route(); link != nil {
 		failed = link.Node
 	}
-	l.detour.Learn(p.node.View(l.chain), p.node.Name, failed, l.First().Writes, l.First().Err())
+	first := l.First()
+	answers := func(node string) bool {
+		return p.shared.links.Answers(forward.Key{Node: node, Protocol: first.protocol})
+	}
+	l.detour.Learn(p.node.View(l.chain), p.node.Name, failed, first.Writes, first.Err(), answers)
 	l.retries++
 	if l.retries > freeRetries {
 		l.pauseUntil = p.now + retryPause

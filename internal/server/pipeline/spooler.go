@@ -43,7 +43,13 @@ type spooler struct {
 	watching bool
 	running  sync.WaitGroup
 
-	barred [3]bool // see bar
+	bars [3]bar // for the parts of the budget that streams use
+}
+
+// bar keeps new streams out of a part of the budget.
+type bar struct {
+	part       *wait.Semaphore // nil while it is open
+	waitedFrom time.Time       // zero while no stream waits at it
 }
 
 // add takes a stream whose first piece has been sent.
@@ -109,6 +115,9 @@ func (sp *spooler) relieve(streams []*stream) bool {
 	for _, s := range streams {
 		heavy := s.kept.Load() > restingSize
 		spoolAfter, cutAfter := patience(pinned, heavy && kept > maxKept, heavy && s.part.Contended())
+		if sp.hasBarredOthers(s) {
+			cutAfter = 0
+		}
 		switch age, room := time.Since(s.openedAt), pinned.Room-pinned.Spooled; {
 		case age >= spoolAfter && room > 0:
 			sp.spoolSome(s, room)
@@ -161,12 +170,26 @@ func (sp *spooler) cutOff(s *stream, reason error) {
 func (sp *spooler) bar(slow []*stream) {
 	const all = 1 << 30
 	for i, part := range [...]*wait.Semaphore{sp.budget.Streams, sp.budget.BriefStreams, sp.budget.Results} {
-		barred := slices.ContainsFunc(slow, func(s *stream) bool { return s.part == part })
-		if barred && !sp.barred[i] {
+		b, barred := &sp.bars[i], slices.ContainsFunc(slow, func(s *stream) bool { return s.part == part })
+		switch {
+		case barred && b.part == nil:
 			part.Grow(-all)
-		} else if !barred && sp.barred[i] {
+			b.part = part
+		case !barred && b.part != nil:
 			part.Grow(all)
+			b.part = nil
 		}
-		sp.barred[i] = barred
+		if !barred || !part.Contended() {
+			b.waitedFrom = time.Time{}
+		} else if b.waitedFrom.IsZero() {
+			b.waitedFrom = time.Now()
+		}
 	}
+}
+
+// hasBarredOthers reports whether new streams have waited for an open one for as long as any client may keep memory that others need.
+func (sp *spooler) hasBarredOthers(s *stream) bool {
+	return slices.ContainsFunc(sp.bars[:], func(b bar) bool {
+		return b.part == s.part && !b.waitedFrom.IsZero() && time.Since(b.waitedFrom) > resp.StallLimitWhenShort
+	})
 }

@@ -3,6 +3,7 @@ package redis
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -180,20 +181,11 @@ const errOldestGone chain.TryAgain = "the feed's oldest entry went while it was 
 // feedFrom returns one member's page. The caller has parsed the arguments once already.
 func (s *Session) feedFrom(node string, args [][]byte) (page encoded, refusal error) {
 	if node == s.node.Name {
-		feed, _ := s.parseFeed(args)
-		err := s.readChain(feed.Chain, chain.AwaitAnyKey, func(state kv.Reader) {
-			if int(feed.Chain) >= s.node.Map().Settings.ChainsAtInit() {
-				feed.Life.Born, feed.Life.Unborn = command.Birth(state)
-			}
-			feed.NoteMoves(state)
-			feed.NoteUnrelated(s.node.Map())
-			if replica := s.node.Replica(feed.Chain); replica != nil {
-				page, refusal = feed.Page(replica.History(), nil)
-			} else {
-				refusal = chain.ErrChanging
-			}
-		})
-		return page, cmp.Or(err, refusal)
+		// A marker is no change, so no page waits for one that is in doubt. But another member may have given it out as a cursor.
+		if page, refusal = s.ownFeedPage(chain.AwaitScan, args); refusal == command.ErrBadCursor {
+			return s.ownFeedPage(chain.AwaitAnyKey, args)
+		}
+		return page, refusal
 	}
 	switch reply, err := s.ask(node, "feed", args); {
 	case err != nil:
@@ -209,4 +201,21 @@ func (s *Session) feedFrom(node string, args [][]byte) (page encoded, refusal er
 		return nil, command.ErrFellOff
 	}
 	return nil, backend.ErrNotPlaced
+}
+
+func (s *Session) ownFeedPage(await func(context.Context, chain.Awaiter) (chain.Ticket, error), args [][]byte) (page encoded, refusal error) {
+	feed, _ := s.parseFeed(args)
+	err := s.readChain(feed.Chain, await, func(state kv.Reader) {
+		if int(feed.Chain) >= s.node.Map().Settings.ChainsAtInit() {
+			feed.Life.Born, feed.Life.Unborn = command.Birth(state)
+		}
+		feed.NoteMoves(state)
+		feed.NoteUnrelated(s.node.Map())
+		if replica := s.node.Replica(feed.Chain); replica != nil {
+			page, refusal = feed.Page(replica.History(), nil)
+		} else {
+			refusal = chain.ErrChanging
+		}
+	})
+	return page, cmp.Or(err, refusal)
 }

@@ -24,11 +24,7 @@ func (s *Session) MovedWatch(request *command.Request, now time.Duration) error 
 			return errStopping
 		}
 	}
-	err := s.Moved(request, draining, now)
-	if err != nil {
-		s.transaction().elsewhere.Add(request.Slot(), false)
-	}
-	return err
+	return s.Moved(request, draining, now)
 }
 
 func (s *Session) isGoRedis() bool { return strings.HasPrefix(s.library, "go-redis") }

@@ -11,7 +11,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
-	"github.com/tallow-arcade/picket/internal/server/lane"
 	"github.com/tallow-arcade/picket/internal/view"
 )
 
@@ -20,6 +19,7 @@ var ErrSubmitted = errors.New("the command has been submitted")
 
 const (
 	errExecAbort      redisError     = "EXECABORT Transaction discarded because of previous errors."
+	errUnwatched      redisError     = "EXECABORT Transaction discarded because a WATCH on this connection has failed."
 	errMultiTooLarge  redisError     = "ERR transaction exceeds maximum allowed size (4 MiB)"
 	errTooManyWatches redisError     = "ERR a connection can watch at most 4096 keys"
 	errWatchLost      chain.TryAgain = "the chain's head did not answer the WATCH"
@@ -32,14 +32,16 @@ const (
 // transaction is all that lasts until the next EXEC, DISCARD or UNWATCH. Only the session knows of it:
 // other nodes see a WATCH and an EXEC as one request each (see command.ExecName), on links that all clients share.
 type transaction struct {
-	watched   map[string][]byte // each key's version, once the head has answered
-	awaiting  int               // WATCHes that have not been answered
-	begun     bool              // one has been submitted
-	unvouched bool              // one has failed
-	elsewhere lane.Moved        // the slots of those that got MOVED
+	watched  map[string][]byte // each key's version, once the head has answered
+	awaiting int               // WATCHes that have not been answered
+	begun    bool              // one has been submitted
+	lost     lostWatches
 
 	open   bool // MULTI has been sent
 	failed bool // and a command has been refused since
+	// slot is that of the queued commands' keys, if they have any. With several slots the EXEC cannot run.
+	slot    view.Slot
+	hasKeys bool
 	// words has the queued data commands, each after its word count.
 	words [][]byte
 	// replies has an item for each queued command: nil for one of those, or else the session's own reply.
@@ -89,24 +91,30 @@ func (s *Session) Refused() {
 // NotParsed must precede the refusal of a request that never reaches its command, such as one that is too large.
 func (s *Session) NotParsed(name []byte) {
 	if command.Is(name, "watch") && !s.InMulti() {
-		s.transaction().unvouched = true
+		s.transaction().lost.addUnknown()
 	}
 }
 
 // Queue adds a data command to the transaction, and appends its reply for now.
-func (s *Session) Queue(slot view.Slot, words [][]byte, out []byte) ([]byte, error) {
+// Its words are those that were sent, with any scripts' sources in place of their names.
+func (s *Session) Queue(request *command.Request, sent, words [][]byte, out []byte) ([]byte, error) {
 	if !command.MayQueue(words[0]) {
 		return nil, command.ErrNotInMulti
 	}
-	words = append([][]byte{number(len(words))}, words...)
-	if err := s.grow(words...); err != nil {
+	queued := append([][]byte{number(len(words))}, words...)
+	if err := s.grow(queued...); err != nil {
 		return nil, err
 	}
-	for _, word := range words {
-		s.txn.words = append(s.txn.words, bytes.Clone(word))
+	for i, word := range words {
+		if bytes.Equal(word, sent[i]) { // Any other is a script's source or its command, which never change.
+			queued[1+i] = bytes.Clone(word)
+		}
 	}
+	s.txn.words = append(s.txn.words, queued...)
 	s.txn.replies = append(s.txn.replies, nil)
-	s.txn.unvouched = s.txn.unvouched || s.txn.elsewhere.Has(slot)
+	if len(request.Keys()) > 0 {
+		s.txn.slot, s.txn.hasKeys = request.Slot(), true
+	}
 	return command.AppendSimple(out, "QUEUED"), nil
 }
 
@@ -153,24 +161,23 @@ func (s *Session) unwatch([][]byte) (any, error) {
 	return ok, nil
 }
 
-// watch dooms the next EXEC if it fails, since a client that pipelines may not have looked at its reply.
-// But a library follows a MOVED unseen, and ends that transaction at the other node. So that dooms only an EXEC of its slot.
 func (s *Session) watch(keys [][]byte) (any, error) {
 	if s.InMulti() {
 		return redisError("ERR WATCH inside MULTI is not allowed"), nil
 	}
 	t := s.transaction()
-	size := t.size
-	err := s.submitWatch(t, keys)
-	if _, moved := err.(backend.Redirection); moved && !t.begun {
-		t.watched, t.size = nil, size
-		return nil, err
+	slot := view.SlotOf(keys[0])
+	oneSlot := !slices.ContainsFunc(keys, func(key []byte) bool { return view.SlotOf(key) != slot })
+	err := s.submitWatch(t, slot, keys)
+	if !oneSlot {
+		t.lost.addUnknown()
+	} else if err != ErrSubmitted {
+		t.lost.add(slot)
 	}
-	t.unvouched = t.unvouched || err != ErrSubmitted
 	return nil, err
 }
 
-func (s *Session) submitWatch(t *transaction, keys [][]byte) error {
+func (s *Session) submitWatch(t *transaction, slot view.Slot, keys [][]byte) (err error) {
 	if s.node.Chains() == 0 {
 		return backend.ErrNoMap
 	}
@@ -178,6 +185,11 @@ func (s *Session) submitWatch(t *transaction, keys [][]byte) error {
 		t.watched = map[string][]byte{}
 	}
 	var added []string // A key that is watched already keeps its version.
+	defer func() {
+		if err != ErrSubmitted {
+			t.forget(added)
+		}
+	}()
 	for _, key := range keys {
 		if _, found := t.watched[string(key)]; found {
 			continue
@@ -189,10 +201,14 @@ func (s *Session) submitWatch(t *transaction, keys [][]byte) error {
 		t.watched[string(key)], added = nil, append(added, string(key))
 	}
 	t.awaiting++
-	err := s.conn.Submit(append([][]byte{[]byte(command.WatchName)}, keys...), func(reply []byte) []byte {
+	err = s.conn.Submit(append([][]byte{[]byte(command.WatchName)}, keys...), func(reply []byte) []byte {
 		t.awaiting--
 		version, ok := bytes.CutPrefix(reply, []byte(":"))
-		if t.unvouched = t.unvouched || !ok; bytes.HasPrefix(reply, []byte("-INDOUBT")) {
+		if !ok {
+			t.lost.add(slot)
+			t.forget(added)
+		}
+		if bytes.HasPrefix(reply, []byte("-INDOUBT")) {
 			return command.AppendError(nil, errWatchLost.Error())
 		} else if !ok {
 			return reply
@@ -213,11 +229,23 @@ func (s *Session) submitWatch(t *transaction, keys [][]byte) error {
 
 const longestVersion = "9223372036854775807"
 
+// forget drops the keys of a WATCH that has failed.
+func (t *transaction) forget(keys []string) {
+	for _, key := range keys {
+		delete(t.watched, key)
+		t.size -= len(key) + len(longestVersion) + 2*wordOverhead
+	}
+}
+
 // watching reports whether the next EXEC rests on a WATCH.
 func (s *Session) watching() bool { return s.txn != nil && s.txn.begun }
 
 // awaitsWatch reports whether an EXEC would have to wait for a version.
 func (s *Session) awaitsWatch() bool { return s.InMulti() && s.txn.awaiting > 0 }
+
+func (t *transaction) mayRestOnLostWatch() bool {
+	return t.lost.any() && (!t.hasKeys || t.lost.mayGuard(t.slot))
+}
 
 func (s *Session) exec([][]byte) (any, error) {
 	if !s.InMulti() {
@@ -228,8 +256,10 @@ func (s *Session) exec([][]byte) (any, error) {
 	switch {
 	case t.failed:
 		return nil, errExecAbort
-	case t.unvouched:
+	case t.mayRestOnLostWatch() && len(t.watched) > 0: // Its caller watches, and so knows to start again.
 		return encoded(command.AppendNullArray(nil, s.Protocol)), nil
+	case t.mayRestOnLostWatch(): // Its caller may be another, which would overlook a nil.
+		return nil, errUnwatched
 	case len(t.words) == 0 && len(t.watched) == 0: // It has no slot to go to.
 		return arrayOf(t.replies, func(own []byte) any { return encoded(own) }), nil
 	}

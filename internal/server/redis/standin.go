@@ -52,6 +52,11 @@ func (n *Node) stoodIn() *standIns {
 	return s
 }
 
+// StandInForAll is for a node that has lost its folder, and so cannot know for which chains it has stood in.
+func (n *Node) StandInForAll() error {
+	return n.stoodIn().list(map[view.Range]bool{{Last: view.SlotCount - 1}: true}, n.Uptime())
+}
+
 // list notes the chains of a map before a client is given it.
 func (s *standIns) list(chains map[view.Range]bool, now time.Duration) error {
 	if len(chains) == 0 {

@@ -23,6 +23,7 @@ type Reader struct {
 	it           *pebble.Iterator
 	lower, upper []byte
 	holes, gaps  Spans
+	emptied      *Emptied // once it has passed over ManyDeleted rows
 	err          error
 }
 
@@ -57,7 +58,7 @@ func (e *Engine) readFrom(source pebble.Reader, chain view.ChainID, holes holes)
 // Close ends the Reader.
 func (r *Reader) Close() {
 	r.engine.isDamage(r.it.Close())
-	r.it = nil
+	r.it, r.emptied = nil, nil
 	readers.Put(r)
 }
 
@@ -162,21 +163,57 @@ func (r *Reader) Rows(key, from []byte, yield func(field, value []byte) bool) {
 	if found {
 		rows.To = gap.From
 	}
-	if !rows.IsEmpty() {
-		r.it.SetBounds(rows.From, rows.To)
-		r.it.SeekPrefixGE(rows.From)
+	if r.emptied != nil {
+		stopped = r.rowsPastRuns(rows, yield)
+	} else if !rows.IsEmpty() {
+		passed := r.passed()
+		r.seekRows(rows)
 		stopped = r.each(func(value []byte) bool { return yield(r.it.Key()[len(r.upper):], value) })
+		if r.passed()-passed >= ManyDeleted {
+			r.emptied = new(Emptied)
+		}
 	}
 	if found && !stopped {
 		r.meet(gapHole(gap.Span))
 	}
 }
 
+func (r *Reader) seekRows(rows Span) {
+	r.it.SetBounds(rows.From, rows.To)
+	r.it.SeekPrefixGE(rows.From)
+}
+
+// rowsPastRuns is each for a span of one key's rows. It leaps over the runs of deleted rows that it has met before.
+func (r *Reader) rowsPastRuns(rows Span, yield func(field, value []byte) bool) (stopped bool) {
+	for !rows.IsEmpty() {
+		var stretch Stretch
+		if stretch, rows = r.emptied.Next(rows, r.passed()); stretch.IsEmpty() {
+			continue
+		}
+		r.seekRows(stretch.Span)
+		stopped = r.each(func(value []byte) bool {
+			stretch.Reach(r.it.Key(), r.passed())
+			return yield(r.it.Key()[len(r.upper):], value)
+		})
+		if stopped {
+			return true
+		}
+		stretch.Reach(stretch.To, r.passed())
+	}
+	return false
+}
+
+// passed grows with each deleted or replaced row that the Reader steps over.
+func (r *Reader) passed() int {
+	steps := r.it.Stats().ForwardStepCount
+	return steps[pebble.InternalIterCall] - steps[pebble.InterfaceCall]
+}
+
 // PassedOver returns how many deleted or replaced rows the Reader has stepped over since the last call.
 func (r *Reader) PassedOver() int {
-	steps := r.it.Stats().ForwardStepCount
+	passed := r.passed()
 	r.it.ResetStats()
-	return max(steps[pebble.InternalIterCall]-steps[pebble.InterfaceCall], 0)
+	return max(passed, 0)
 }
 
 func (r *Reader) hasRows(key []byte) (has bool) {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -63,7 +64,7 @@ func (s *Store) loadAges() {
 	for _, b := range s.found {
 		s.ranBefore = max(s.ranBefore, b.stored)
 	}
-	s.savedAt = s.ranBefore
+	s.savedAt, s.unaged = s.ranBefore, s.ranBefore == 0
 
 	// A release of format 8 stamps no block. Such a block is at least as old as the next one that has a stamp.
 	from := 0
@@ -117,6 +118,68 @@ func (c *Chain) expireByDates() {
 	}
 }
 
+// Replayed follows the log's replay. If a release of format 8 was killed, that has brought back entries which it had let
+// expire: weeks of them, on a quiet chain. They expire again by their dates, which are judged as in stampByDates.
+// lastLogged returns the date of a chain's last entry, which may have yet to be applied.
+func (s *Store) Replayed(lastLogged func(view.ChainID) kv.Timestamp) {
+	if !s.unaged || s.opts.Retention == 0 {
+		return
+	}
+	var newest kv.Timestamp
+	for _, c := range s.allChains() {
+		c.Seal() // Only a block that has been written can expire in part.
+		newest = max(newest, lastLogged(c.id))
+		for e := range c.dated(c.lastSeq()) {
+			newest = max(newest, e.Time)
+		}
+	}
+	s.Flush()
+	oldestKept := min(newest, kv.Timestamp(time.Now().UnixMilli())).Time().Add(-s.opts.Retention)
+	for _, c := range s.allChains() {
+		c.expireUpTo(oldestKept)
+	}
+	s.Trim()
+}
+
+func (c *Chain) lastSeq() view.Seq {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.blocks) == 0 {
+		return 0
+	}
+	return c.blocks[len(c.blocks)-1].last
+}
+
+// dated yields the entries from the block that has one on, less the views' markers, which have no date that can be trusted.
+func (c *Chain) dated(from view.Seq) iter.Seq[kv.Entry] {
+	return func(yield func(kv.Entry) bool) {
+		for entries := c.blockFrom(from); len(entries) > 0; entries = c.blockFrom(entries[len(entries)-1].Seq + 1) {
+			for _, e := range entries {
+				if len(e.Effects) > 0 && !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// expireUpTo ends the entries before the first that is dated later.
+func (c *Chain) expireUpTo(date time.Time) {
+	var last view.Position
+	for e := range c.dated(0) {
+		if e.Time.Time().After(date) {
+			break
+		}
+		last = e.Position
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last.Seq > c.expired.Seq {
+		c.expire(search(c.blocks, last.Seq+1))
+		c.expired = last
+	}
+}
+
 // saveAges does so often at first, so that a node which keeps restarting still counts half of its time.
 // now is when the chains last expired their entries. The caller holds writing.
 func (s *Store) saveAges(now time.Duration) {
@@ -143,7 +206,9 @@ func (c *Chain) expireByNode(now time.Duration) {
 	for old < len(c.blocks) && now-c.blocks[old].stored >= c.store.opts.Retention {
 		old++
 	}
+	lingering := append(c.lingering, c.blocks[:old]...)
 	c.expire(old)
+	c.lingering = c.store.opts.stillLingering(lingering, now)
 }
 
 // expireByLog drops the blocks after which the chain has run for the retention. The caller holds mu.
@@ -169,7 +234,7 @@ func (c *Chain) expire(count int) {
 		c.open = nil
 	}
 	c.expired = view.Position{View: last.lastView, Seq: last.last}
-	c.blocks = slices.Delete(c.blocks, 0, count)
+	c.blocks, c.lingering = slices.Delete(c.blocks, 0, count), nil
 }
 
 // hasExpired is false for an entry of a later view, which may take the number of one that was given up. The caller holds mu.

@@ -398,6 +398,25 @@ func TestF5AnUpgradeRevivesNoEntryOfALongBlock(t *testing.T) {
 	})
 }
 
+func TestF5AnUpgradeAfterACrashRevivesNoEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		logged := new(history)
+		for i, age := range []time.Duration{9 * retention, retention + time.Second, retention - slack, 9 * retention} {
+			logged.write("value")
+			logged.entries[i].Time = kv.Timestamp(time.Now().Add(-age).UnixMilli())
+		}
+		n, unapplied := newNode(t, logged), kv.Timestamp(time.Now().UnixMilli())
+		for range 2 {
+			if n.store.Replayed(func(view.ChainID) kv.Timestamp { return unapplied }); n.expired() != 2 {
+				t.Errorf("%d entries have expired, want 2", n.expired())
+			}
+			time.Sleep(time.Second)
+			n.crash(0)
+			n.start()
+		}
+	})
+}
+
 func TestF5ARestartCountsTheTimeSinceAnUpgradeOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNode(t, new(history))

@@ -156,7 +156,7 @@ func (c *Chain) Replace(with Copy, generation uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.store.replaced.Store(true)
-	c.generation, c.open = generation, nil
+	c.generation, c.open, c.lingering = generation, nil, nil
 	c.blocks = slices.DeleteFunc(with.blocks, func(b *block) bool {
 		return !c.store.files.has(b.place.file) || c.hasExpired(view.Position{View: b.lastView, Seq: b.last})
 	})

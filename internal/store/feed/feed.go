@@ -8,8 +8,8 @@
 // Nothing here is needed to serve a chain, and nothing waits for a reader. A block that is gone or
 // damaged is only a gap, which a reader fills from another replica.
 //
-// files.go has the format, age.go when entries expire, values.go how large values are shared with the store,
-// and copy.go how a new replica gets the entries from before its time.
+// files.go has the format, age.go when entries expire, linger.go which are served a moment longer,
+// values.go how large values are shared with the store, and copy.go how a new replica gets the entries from before its time.
 package feed
 
 import (
@@ -80,6 +80,8 @@ type Store struct {
 	// ranBefore is the node's running time when the store was opened.
 	ranBefore time.Duration
 	opened    time.Time
+	// unaged says that no running time was on record then, so that the folder is new or from a release of format 8.
+	unaged bool
 
 	// writing is held during I/O on the files. It comes before mu.
 	writing sync.Mutex
@@ -180,8 +182,10 @@ func (s *Store) Flush() {
 	s.writeQueue()
 }
 
+func (o Options) trimEvery() time.Duration { return min(max(o.grain(), quickestTrims), time.Second) }
+
 func (s *Store) run(ctx context.Context) {
-	for s.wake.Wait(ctx, min(max(s.opts.grain(), quickestTrims), time.Second)) {
+	for s.wake.Wait(ctx, s.opts.trimEvery()) {
 		s.Trim()
 	}
 }
@@ -199,7 +203,9 @@ func (s *Store) Trim() {
 	s.writeQueue()
 	s.saveAges(now)
 	// A file must not go before its entries' expiry is saved, or a replay would bring them back.
-	removed, err := s.files.trim(s.savedAt-s.opts.Retention, s.firstFileInUse())
+	since := s.savedAt - s.opts.Retention
+	s.loadLingering(since)
+	removed, err := s.files.trim(since, s.firstFileInUse())
 	if s.opts.Check(err); !removed {
 		return
 	}
@@ -279,8 +285,10 @@ type block struct {
 	dated kv.Timestamp
 	// made is the date of its newest entry, in a block of a copy. Otherwise it is 0.
 	made kv.Timestamp
+	// mayLinger says that the block is known to give no slots away.
+	mayLinger bool
 
-	entries []kv.Entry  // until it has been written; they are only ever appended to
+	entries []kv.Entry  // until it has been written, or once it lingers with no file; they are only ever appended to
 	bytes   int         // of those
 	refs    []reference // for their values that are blob.Wanted, in order; none in a Copy
 	place   place       // from then on
@@ -314,6 +322,7 @@ type Chain struct {
 	open       *block        // the last of those, if it takes more entries
 	openSince  time.Duration // the node's running time at its first entry
 	expired    view.Position // the last entry that has
+	lingering  []*block      // the last that have expired, in order
 	room       []kv.Entry    // that is left in the open block, so that Prefetch need not wait for the block
 	lastCount  int           // of the entries in the block before
 }
@@ -345,13 +354,16 @@ func (c *Chain) Add(e kv.Entry, refs []blob.Ref) {
 		c.seal()
 	}
 	if c.open == nil {
-		c.open = &block{chain: c.id, generation: c.generation, entries: make([]kv.Entry, 0, max(usualEntries, c.lastCount+c.lastCount/8))}
+		c.open = &block{chain: c.id, generation: c.generation, mayLinger: true, entries: make([]kv.Entry, 0, max(usualEntries, c.lastCount+c.lastCount/8))}
 		c.blocks, c.openSince = append(c.blocks, c.open), now
 	}
 	for _, ref := range refs {
 		c.open.refs = append(c.open.refs, reference{e.Seq, ref})
 	}
 	c.open.add(e, now)
+	if givesSlotsAway(e.Effects) {
+		c.open.mayLinger = false
+	}
 	c.room = c.open.entries[len(c.open.entries):]
 	if c.open.ran > 0 {
 		c.seal()

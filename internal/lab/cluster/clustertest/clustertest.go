@@ -63,7 +63,13 @@ func built(t testing.TB, build func() (string, error)) string {
 var (
 	buildPicket = sync.OnceValues(func() (string, error) { return builtOnce("picket") })
 	buildLab    = sync.OnceValues(func() (string, error) { return builtOnce("picket-lab") })
+	buildPlain  = sync.OnceValues(func() (string, error) {
+		return build(filepath.Join(binaryDir, "plain"), "picket", "-race=false", "-tags=")
+	})
 )
+
+// Plain returns picket as users run it, for a test of its memory. The race detector's own would hide a leak.
+func Plain(t testing.TB) string { return built(t, buildPlain) }
 
 // builtOnce takes the binary from the folder in which CI's runner has built it for all tests, if there is one.
 func builtOnce(command string) (string, error) {

@@ -1,0 +1,25 @@
+package redis
+
+import (
+	"github.com/tallow-arcade/picket/internal/server/lane"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// lostWatches records the WATCHes that have failed since a connection's last transaction.
+//
+// An EXEC that may rest on one must not run, since a client that pipelines may not have looked at the reply. But libraries
+// send no UNWATCH after an error, and follow a MOVED unseen, so the next EXEC may be another caller's. An EXEC of another
+// slot rests on no such WATCH: had the WATCH succeeded, the EXEC would get CROSSSLOT.
+type lostWatches struct {
+	slots   lane.Moved
+	unknown bool // one had no single slot, or was not read
+}
+
+func (l *lostWatches) add(slot view.Slot) { l.slots.Add(slot, false) }
+
+func (l *lostWatches) addUnknown() { l.unknown = true }
+
+func (l *lostWatches) any() bool { return *l != lostWatches{} }
+
+// mayGuard reports whether one of them may have been meant for a transaction of the slot.
+func (l *lostWatches) mayGuard(slot view.Slot) bool { return l.unknown || l.slots.Has(slot) }

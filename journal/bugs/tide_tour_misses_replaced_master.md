@@ -1,0 +1,12 @@
+# A tour of the masters missed the keys of one that was replaced under a new name
+
+Scripts: `tide_tour_misses_replaced_master`. **Fixed.**
+
+- **Found by** a tester of [the fix for an empty folder](callers_k19_scan_tour_short.md). `07516e4a` has it too.
+- **How it showed.** A master lost its folder, and a node of a new name started at its address. A tour of the old map met 500 of 1,000 keys, with no error (5 of 5).
+- **Cause.** The manager told an empty node to stand in for every slot only if it knew its name. A client's map has addresses.
+- **Fix.** A known address counts as well.
+- **What is left,** by reading; none of it was run. An empty node is not told by a manager of `07516e4a`, by one that has neither a map nor the node in its own folder, or after `picket node forget`.
+  Nor is a node that keeps its folder and takes a master's address. So docs/commands.md says again to start such a tour over.
+- **Test.** `TestAnEmptyNodeIsToldThatItTakesAKnownNameOrAddress` in `internal/control`.
+- **Cost.** For at least an hour, such a node's `SCAN` and `KEYS` cover the whole cluster.

@@ -1,0 +1,13 @@
+# Restoring a lost merge's source first dropped writes that the archive had
+
+Scripts: `wharf_source_first_drops_archived_writes`. **Fixed** for merges.
+
+- **Found by** a tester of the fixes to restores. The manual's advice came with `3b0cc3ef`.
+- **How it showed.** The chains finished a merge while the managers were down, and the archive stored the target's later writes to the moved slots. Both chains were lost.
+  The source was restored first, as the manual said, and a purchase, a gift and an erasure were undone. Restoring the target first kept them.
+- **Cause.** A restored source cancels the move, and takes its slots back as of the last cut. Its restore never looked whether the target's files have the Acquire.
+- **Fix.** `expectNoLaterOwner` looks. If they do, the source's restore is refused, and says to restore the target, whose word ends the merge (S7).
+- **Test.** `TestALostMergeIsNotCalledOffIfTheArchiveHasItsEnd` in `test`. The script asserts that the source's restore succeeds, so it now gives no verdict.
+  A copy that follows the refusal, and restores the target with `--partial`, keeps all three writes.
+- **Cost.** One more reading of the target's files, when both chains of a merge are lost.
+- **Left.** By reading, a split's target has no slots in the map, and so cannot be restored first. Its slots go back to the last cut, whose time the source's restore prints.

@@ -1,0 +1,176 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/view"
+)
+
+// unseenMove is one that its chains have finished while the manager is down. Its target has since acknowledged a write.
+type unseenMove struct {
+	control.MoveStatus
+	t              *testing.T
+	c              *cluster.Cluster
+	source, target *cluster.Process
+	store          *client.Client
+	dir            string
+	key, value     string
+}
+
+// finishUnseen leaves a backup from before the move in dir, or else an archive that has the write.
+func finishUnseen(t *testing.T, from, to int, archived bool) *unseenMove {
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: max(from, to), Settings: view.Settings{Chains: from, Replicas: 1}, Prepare: func(p *cluster.Process) {
+		if p.Role == cluster.Node {
+			p.Argv = append(p.Argv, "--copy-rate=128KiB")
+		}
+	}})
+	store := dial(t, c)
+	m := &unseenMove{t: t, c: c, store: store, dir: t.TempDir(), value: rand.Text()}
+	for p := range 64 { // With these, the move takes many seconds.
+		save := make([]byte, 24<<10)
+		rand.Read(save)
+		_, err := store.Commit(clustertest.Context(t), client.NewTxn().Set(fmt.Sprint("save:", p), string(save)))
+		must(t, err)
+	}
+	if archived {
+		archiveDuring(t, clustertest.Binary(t), c, m.dir, func() { m.finish(to) })
+	} else {
+		picket(t, c, "backup", m.dir)
+		m.finish(to)
+	}
+	return m
+}
+
+func (m *unseenMove) finish(chains int) {
+	t, c, store := m.t, m.c, m.store
+	picket(t, c, "settings", fmt.Sprint("--chains=", chains))
+	status := await(t, c, "the copy has begun", func(s *control.Status) bool { return len(s.Moves) == 1 && s.Moves[0].Ordered && s.Moves[0].Done > 0 })
+	c.Managers()[0].Kill()
+	m.MoveStatus = status.Moves[0]
+	m.source, m.target = c.Process(status.Chain(m.From).Members[0]), c.Process(status.Chain(m.To).Members[0])
+	if m.source == m.target {
+		t.Fatal("both chains are on one node")
+	}
+	m.until("the hand-over", func() bool { return strings.Contains(m.target.LogTail(1000), "took slots over") })
+	for i := 0; m.key == "" || !m.moves(m.key); i++ {
+		m.key = fmt.Sprintf("{p:%d}sword", i)
+	}
+	_, err := store.Commit(clustertest.Context(t), client.NewTxn().Set(m.key, m.value))
+	must(t, err)
+}
+
+func (m *unseenMove) moves(key string) bool {
+	return view.Range{First: m.Slots[0], Last: m.Slots[1]}.Has(view.SlotOf([]byte(key)))
+}
+
+func (m *unseenMove) until(what string, done func() bool) {
+	m.t.Helper()
+	ctx, cancel := context.WithTimeout(m.t.Context(), 2*time.Minute)
+	defer cancel()
+	for ; !done(); time.Sleep(50 * time.Millisecond) {
+		if ctx.Err() != nil {
+			m.t.Fatalf("waited in vain for %s", what)
+		}
+	}
+}
+
+func (m *unseenMove) loseBoth() {
+	must(m.t, errors.Join(m.source.Wipe(), m.target.Wipe(), m.source.Start(), m.target.Start(), m.c.Managers()[0].Start()))
+	await(m.t, m.c, "both chains are lost", func(s *control.Status) bool { return s.Chain(m.From).Lost && s.Chain(m.To).Lost })
+}
+
+func (m *unseenMove) restore(id view.ChainID, flags ...string) string {
+	args := append([]string{"restore", m.dir, fmt.Sprint("--chain=", id), "--partial", "--managers", managers(m.c)}, flags...)
+	out, _ := exec.CommandContext(clustertest.Context(m.t), clustertest.Binary(m.t), args...).CombinedOutput()
+	return string(out)
+}
+
+// C9
+//
+//ci:long
+func TestATargetThatReturnsAfterItsMoveWasCalledOffSetsItsWritesAside(t *testing.T) {
+	for name, chains := range map[string][2]int{"split": {1, 2}, "merge": {2, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := finishUnseen(t, chains[0], chains[1], false)
+			mount, err := m.target.SaveDisk()
+			must(t, err)
+			m.loseBoth()
+			if out := m.restore(m.From); !strings.Contains(out, fmt.Sprintf("restored chain %d ", m.From)) {
+				t.Fatal(out)
+			}
+			await(t, m.c, "the move is called off", func(s *control.Status) bool {
+				return !slices.ContainsFunc(s.Moves, func(now control.MoveStatus) bool { return now.Ordered && now.To == m.To })
+			})
+			must(t, errors.Join(mount(), m.target.Start()))
+			m.until("a file with the write", func() bool {
+				paths, _ := filepath.Glob(filepath.Join(m.target.Dir, "aside", "*.txt"))
+				return slices.ContainsFunc(paths, func(path string) bool {
+					kept, _ := os.ReadFile(path)
+					return bytes.Contains(kept, []byte(m.value))
+				})
+			})
+			await(t, m.c, "status reports it, and the move is made again", func(s *control.Status) bool {
+				return s.Reshaped() && slices.ContainsFunc(s.Nodes, func(n control.NodeStatus) bool { return len(n.Aside) > 0 })
+			})
+		})
+	}
+}
+
+//ci:long
+func TestALostMergeIsNotCalledOffIfTheArchiveHasItsEnd(t *testing.T) {
+	t.Parallel()
+	m := finishUnseen(t, 2, 1, true)
+	m.loseBoth()
+	if out := m.restore(m.From); !strings.Contains(out, "restore that chain with --partial instead") {
+		t.Fatal(out)
+	}
+	if out := m.restore(m.To); !strings.Contains(out, fmt.Sprintf("restored chain %d ", m.To)) {
+		t.Fatal(out)
+	}
+	await(t, m.c, "the merge is done", func(s *control.Status) bool { return len(s.Moves) == 0 && s.Chain(m.To).Writable })
+	expectOnEveryReplica(t, m.c, m.key, m.value)
+}
+
+//ci:long
+func TestTheRestoreOfAMergesTargetCoversTheSlotsThatItAcquired(t *testing.T) {
+	t.Parallel()
+	m := finishUnseen(t, 3, 2, true)
+	var giver, payee string
+	for i := 0; giver == "" || payee == ""; i++ {
+		key := fmt.Sprintf("{q:%d}coins", i)
+		if m.moves(key) {
+			giver = key
+		} else if view.EvenChain(view.SlotOf([]byte(key)), 3) != m.To {
+			payee = key
+		}
+	}
+	ctx := clustertest.Context(t)
+	_, err := m.store.Commit(ctx, client.NewTxn().IncrBy(giver, 10))
+	must(t, err)
+	must(t, m.store.Transfer(ctx, client.NewTransferWithID(giver, "late-gift").Give(giver, payee, 3)))
+	m.loseBoth()
+	out := m.restore(m.To, "--erase", m.key)
+	if !strings.Contains(out, fmt.Sprintf("restored chain %d ", m.To)) || !strings.Contains(out, "late-gift") {
+		t.Errorf("the gift from the acquired slots is not listed:\n%s", out)
+	}
+	await(t, m.c, "the merge is done", func(s *control.Status) bool { return len(s.Moves) == 0 && s.Chain(m.To).Writable })
+	if value, err := m.store.Get(clustertest.Context(t), m.key); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("the erased player's key reads %q, %v", value, err)
+	}
+}
