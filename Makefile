@@ -27,12 +27,12 @@ bin/ci:
 	go build -o $@ ./test/ci
 
 # Rewrites the generated code, which is committed, after a change to a .proto file. It needs protoc.
-PEERPB := github.com/tallow-arcade/picket/internal/peer/peerpb
+PEERPB := github.com/tallow-arcade/picket/internal/net/peer/peerpb
 generate:
 	protoc --plugin=protoc-gen-go=$$(go tool -n protoc-gen-go) --go_out=paths=source_relative:. \
 		--plugin=protoc-gen-go-vtproto=$$(go tool -n protoc-gen-go-vtproto) --go-vtproto_out=paths=source_relative:. \
 		--go-vtproto_opt=features=marshal+unmarshal+size+pool,pool=$(PEERPB).Message,pool=$(PEERPB).Entry \
-		internal/peer/peerpb/peer.proto
+		internal/net/peer/peerpb/peer.proto
 
 # Picket beside etcd and Redis Cluster; see compare/README.md. Flags go in ARGS.
 compare: build

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Cells is how a cluster's keys were divided among its cells at one time. A cell is a group of at most 15 nodes or so.

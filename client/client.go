@@ -30,9 +30,9 @@ import (
 
 	"github.com/redis/rueidis"
 
-	"github.com/tallow-arcade/picket/internal/near"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/near"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // Options says how to connect. The zero value suits `picket dev`.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Chain 0 gave slots to chain 1 at its entry 4, and took them back at its entry 9. The reader stopped between those.

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // A page names the entry of another chain that must come before it. That is not enough once ageing or a restore has

@@ -13,9 +13,9 @@ import (
 
 	"github.com/redis/rueidis"
 
-	"github.com/tallow-arcade/picket/internal/dial"
-	"github.com/tallow-arcade/picket/internal/near"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/net/dial"
+	"github.com/tallow-arcade/picket/internal/net/near"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 const (

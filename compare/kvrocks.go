@@ -15,7 +15,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 	"github.com/tallow-arcade/picket/internal/lab/workload/wire"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // startKvrocks runs one primary and its replicas. Unlike Valkey, each has threads for all the cores.

@@ -94,7 +94,7 @@ Cells are started about 2,000 chains at a time. With all 16,384 at once, 1,000 n
 
 ## The planner's rounds
 
-`go test ./internal/plan -run - -bench Thousand`, at 1,000 nodes and 16,384 chains. The machine was crowded, and these rounds are bound by cache misses.
+`go test ./internal/protocol/plan -run - -bench Thousand`, at 1,000 nodes and 16,384 chains. The machine was crowded, and these rounds are bound by cache misses.
 
 | ms a round | Every chain read, and searches kept to a cell | And cells that sleep |
 |---|--:|--:|

@@ -295,7 +295,7 @@ After `e1856781`, each by a tester who had not written it, and by reading unless
 |---|---|
 | `test/memory_test.go` | Stricter: the plain program, the true limit, and two minutes again. Its new test fails with the spooler off. These loads no longer run under the race detector |
 | `test/lost_move_test.go`; the 4,096 waiting claims; the test of an `EXEC`'s limits; the tests of fast IDs, of overdue reads and of a call's wait | Stricter |
-| `internal/chain/testdata/expiry` and the simulator's `glance`, which meet the refusal of overdue reads | As strict. The simulator takes an outage from the replica itself, so it cannot see a member that fails to notice one |
+| `internal/protocol/chain/testdata/expiry` and the simulator's `glance`, which meet the refusal of overdue reads | As strict. The simulator takes an outage from the replica itself, so it cannot see a member that fails to notice one |
 | The drills' clerk, and four tests of `server`, take `EXECABORT` after a failed `WATCH` | As strict. The clerk does so only after its own `WATCH` has failed |
 | Four tests of the import expect a refusal and `--same-source`, or no longer write amid a move | As strict on loss, and **weaker on availability,** as the import now is |
 | `TestASlotsMoveThatWasTakenBackHidesNoKey`; the table of doubted slots | As strict or stricter. The first was seen to fail with its guard broken, but no longer tests a resumed scan |

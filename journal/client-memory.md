@@ -14,7 +14,7 @@ also kept its reply where no limit counted it. Half-received requests, and repli
 - **One budget, and wait when it is spent.** Clients that never read then keep it, and nobody else gets a large reply.
 - **One budget, and disconnect the largest holder**, as Redis does with `maxmemory-clients`. The largest may be a client that has just
   asked for much and is reading it as fast as it can.
-- **One budget, and disconnect by bytes multiplied by the time spent waiting for that client** (`internal/resp/budget.go`).
+- **One budget, and disconnect by bytes multiplied by the time spent waiting for that client** (`internal/server/resp/budget.go`).
   Requests that wait for a chain never count against their client.
 
 A reply's size is unknown until its read has run. So the read sees the state through a meter, which reserves room for each value

@@ -41,4 +41,4 @@ when the spread is worked out. And a node that inherits a doubt has no spread, s
 - If the half that jumps was the right one, no clock is right, and a newcomer may be sure of a time up to 10 s early (by reading).
 - Two halves that are over 10 s apart at a start still give no belief. If a jump of all then brings them together, it is trusted at once (by reading).
 - A machine that runs but holds no replica, and is not drained, is still a silent voter in a cluster with fewer machines than replicas (by reading).
-- The simulator has no story of its own for these skews. The model tests are in `internal/timeofday/spread_test.go`.
+- The simulator has no story of its own for these skews. The model tests are in `internal/protocol/timeofday/spread_test.go`.

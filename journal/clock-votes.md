@@ -1,6 +1,6 @@
 # Who votes on the time of day
 
-Rule E1. The code is `vote.go` and `voters.go` in `internal/timeofday`. [time-of-day.md](time-of-day.md) has the clock itself.
+Rule E1. The code is `vote.go` and `voters.go` in `internal/protocol/timeofday`. [time-of-day.md](time-of-day.md) has the clock itself.
 
 ## The problem
 

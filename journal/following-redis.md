@@ -90,7 +90,7 @@ This run lifted it only after `safe` and the kill. There were 45,494 evictions b
 
 ## Four wrong results that had been left as limits
 
-Each has a test in `internal/importer/doubt_test.go`. The options are reasoned.
+Each has a test in `internal/tools/importer/doubt_test.go`. The options are reasoned.
 
 | Wrong result | Root | Fix |
 |---|---|---|

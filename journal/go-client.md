@@ -10,7 +10,7 @@ rolling restart delays no write by more than 250 ms.
    for each; with more than five nodes most reads would go to a non-member and be forwarded. After a connection
    fails it refreshes its map at a random time within 1 s, rising to 30 s at 1,000 nodes.
 2. *One rueidis single-node client per node and kind of request, and our own table of slots.* Chosen. It costs
-   about 300 lines. A failed node is avoided until it answers again (`internal/near`), and the retry goes at once to another member, which
+   about 300 lines. A failed node is avoided until it answers again (`internal/net/near`), and the retry goes at once to another member, which
    forwards it. So a write never waits for the client's map to be refreshed.
 
 **Measured**, with `go test ./test -run - -bench RollingRestart -benchtime 1x`: 400 chains on five nodes, 400

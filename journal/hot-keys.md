@@ -90,7 +90,7 @@ these clients send nothing else. I first took 309% for a fault in the drill. The
 requests differ (below). The first column's 60% is close to the paper's 67%.
 
 R3 beats R4 alone because a question takes two hops and a commit up to five. It also serves reads while a
-write is stuck, which R4 alone cannot (reasoned here; `internal/chain/testdata` has the scenarios).
+write is stuck, which R4 alone cannot (reasoned here; `internal/protocol/chain/testdata` has the scenarios).
 
 ### The scheduler was the real queue (measured)
 

@@ -109,7 +109,7 @@ The drills had a third review, for whether any change asks less of the system.
 |---|---|
 | `moment` picks a victim that holds all five places | Stricter: heads, middles and tails are all lost, and that is checked |
 | It holds the managers back before the fault, and splits chains with the `Deaf` hook | Sound. The hook only loses messages, as a network may; the split is counted from the nodes' own answers |
-| With `min-replicas` 2, a chain with a silent tail may refuse reads | Weaker, and rightly: only the tail knows a dirty key's fate (R2). The lease must hold and most such chains must serve. The drill cannot tell that a refused key was dirty; `internal/chain/testdata/outage` covers the rule |
+| With `min-replicas` 2, a chain with a silent tail may refuse reads | Weaker, and rightly: only the tail knows a dirty key's fate (R2). The lease must hold and most such chains must serve. The drill cannot tell that a refused key was dirty; `internal/protocol/chain/testdata/outage` covers the rule |
 | Small machines run 128 chains at 200 operations a second | Weaker in load, with the same claims and the same 30 chains. It does not stand in for a full-size run |
 | `overload` offers more | Stricter: it fails unless the cluster falls behind, and it found three bugs |
 | `slow` uses two victims | Stricter: a victim that was still shunned had no chains, and would pass untested |

@@ -42,7 +42,7 @@ Entries still record no events, and restores still match patterns in them. A los
 
 ## Tests
 
-`TestChainsThatTradeSlotsAnswerAsOneChainDoes` and `TestADeliveryFindsItsOutcomeWhereverItsSlotHasGone` in `internal/command` move slots at random. `regroup_test.go` and `moves_test.go` in `internal/backup` use real processes.
+`TestChainsThatTradeSlotsAnswerAsOneChainDoes` and `TestADeliveryFindsItsOutcomeWhereverItsSlotHasGone` in `internal/command` move slots at random. `regroup_test.go` and `moves_test.go` in `internal/tools/backup` use real processes.
 No test in CI covers a partial backup that is taken amid a move, a chain that is lost amid one, or an outcome that a backup with no cut has lost.
 
 ## Independent testing

@@ -2,7 +2,7 @@
 
 **Decision.** A node that is asked to stop moves itself off the head of its chains, leaves them, and then tells its clients with MOVED for up to three seconds.
 A client whose reply is 0.3 s overdue asks other nodes for the layout, and gives the request up once all chains have gone on without that node.
-The Go client and `picket bench` share all of this, in `internal/near`.
+The Go client and `picket bench` share all of this, in `internal/net/near`.
 
 ## A planned stop
 

@@ -85,7 +85,7 @@ The mesh is now flushed once for each sync, and not once for each chain. That ca
 ## The codec (measured; `BenchmarkCodec`, three alternating runs)
 
 The three messages of one hop take 850 to 920 ns to encode and decode by hand, 2,000 to 2,300 with protobuf's own code, and 710 to 770 with the code
-that `vtprotobuf` generates. So that is kept. `internal/control` speaks JSON through the standard library, and needed no change.
+that `vtprotobuf` generates. So that is kept. `internal/net/control` speaks JSON through the standard library, and needed no change.
 
 ## What is left
 

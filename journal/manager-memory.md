@@ -99,7 +99,7 @@ and in 5 runs of 12 the entry had not committed, so the next leader knew nothing
 ## Under the simulator
 
 The simulator could not have found this bug, since its manager never forgot. M3 was also woven through the calls and the locks,
-so its decisions moved to `internal/notes`, which does no I/O. The Raft library has goroutines and timers of its own, so a
+so its decisions moved to `internal/protocol/notes`, which does no I/O. The Raft library has goroutines and timers of its own, so a
 small model stands in for it. The managers' faults are a second story with its own random draws, which leaves every
 earlier seed exactly as it was (the traces of ten seeds were compared).
 

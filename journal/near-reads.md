@@ -2,7 +2,7 @@
 
 ## The decision
 
-The Go client and `picket bench --read-from near` share `internal/near`. A client reads from its own zone, from a few nodes that it ranks at random, and leaves one that is slow or dead.
+The Go client and `picket bench --read-from near` share `internal/net/near`. A client reads from its own zone, from a few nodes that it ranks at random, and leaves one that is slow or dead.
 It sends each read on a connection that never waits (`PICKET NOWAIT`), and those that are turned away on a second.
 
 ## The problem

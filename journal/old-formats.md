@@ -35,7 +35,7 @@ Another test rolls from `f1a3a4a`, back, forward and through `picket upgrade`, u
 
 ## Independent testing
 
-**Gates.** No reader of stored bytes went with the gates. But `internal/backup` still had five ways around heads and commands of format 5, which no level had guarded. They are gone.
+**Gates.** No reader of stored bytes went with the gates. But `internal/tools/backup` still had five ways around heads and commands of format 5, which no level had guarded. They are gone.
 
 **On real processes,** nothing was lost or misread:
 

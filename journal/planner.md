@@ -51,7 +51,7 @@ store the goal. Every move lowers a sum of squares, so balancing ends.
 ## Measured
 
 This is from before [cells](cells.md#the-planners-rounds), which has the figures for 16,384 chains.
-`go test ./internal/plan -bench Next`, 400 chains, one core of a shared 32-core machine:
+`go test ./internal/protocol/plan -bench Next`, 400 chains, one core of a shared 32-core machine:
 
 | Nodes | Settled | A machine has just died |
 |---|---|---|

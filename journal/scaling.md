@@ -111,7 +111,7 @@ second, and the leader logged 1,152 moves of replicas in two minutes, against so
 Each chain shunned a slow node for itself. Once all its chains had thrown it out, nobody blamed it, and it held the least, so
 balancing filled it from the other chains. The copies made it slower still.
 
-| Two of 20 nodes slow for a minute (`internal/plan/testdata/slow`) | Views |
+| Two of 20 nodes slow for a minute (`internal/protocol/plan/testdata/slow`) | Views |
 |---|--:|
 | Each chain shuns for itself | 936 |
 | **A node that any chain has lately shunned takes no move, and is the last choice for a repair** (`65b159c`) | 39 |

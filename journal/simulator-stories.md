@@ -56,7 +56,7 @@ One seed in four goes on to crashes and staggered power cuts that spoil records 
 No disk is old, so every check of the first story holds, and no chain may halt. A log may wait only if no member has a sound one that shows what has committed. It then gets its records back, so that the calm can check that nothing was lost.
 Some runs end as the story of old disks does, with the true disks damaged. One seed in 32 also has most logs give way to one that is cut off, under `restart-from=most` (C8). Tables, values and the log's files are left to the store's tests.
 
-[A model](../internal/lineage/model_test.go) also visits every state of a chain of three, with every two bad records. It alone covers replaced records, the note of where a cut log ended, and the word of a node that is no member.
+[A model](../internal/protocol/lineage/model_test.go) also visits every state of a chain of three, with every two bad records. It alone covers replaced records, the note of where a cut log ended, and the word of a node that is no member.
 
 ## The story of restarts from most disks
 
@@ -94,7 +94,7 @@ Clients send each read and increment to every chain. At every commit, no other c
 The moves must then end by themselves and leave no row behind. Last, the managers' majority and a node go in the middle of a hand-over, often the source's tail just as the release is on its way. Whole chains must serve, and clean keys must be read.
 
 Transfers run meanwhile. Their requests and deliveries are repeated after the slots have moved, and every wallet must come out exact.
-The story has no deadlines, and no chain whose disks are all old. [A test of `chain`](../internal/chain/tenure_test.go) has the old disks.
+The story has no deadlines, and no chain whose disks are all old. [A test of `chain`](../internal/protocol/chain/tenure_test.go) has the old disks.
 To play it alone, run `go test ./internal/lab/sim -run TestMoves -move-seeds 1000`.
 
 ## The story of pipelines
@@ -187,4 +187,4 @@ These are simulated times, with 0.5 ms a hop, 2 ms a sync, 0.5 s a copy and no e
 
 L3's wait after start-up is checked against the promises that the node's
 earlier processes made, since a stale read hardly ever follows from leaving it out: a restarted node is seldom the only member kept.
-Reserving a panel's number (M3) has no mutant, since it takes two restarts amid changes of witnesses and then an old disk. `internal/notes` has a test for it.
+Reserving a panel's number (M3) has no mutant, since it takes two restarts amid changes of witnesses and then an old disk. `internal/protocol/notes` has a test for it.

@@ -1,6 +1,6 @@
 # One clock for each node
 
-Rule E1. The code is `internal/timeofday`. [expiry.md](expiry.md) says why expiry is a write, which has not changed.
+Rule E1. The code is `internal/protocol/timeofday`. [expiry.md](expiry.md) says why expiry is a write, which has not changed.
 
 ## The problem
 

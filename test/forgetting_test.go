@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // forgetful is a cluster whose managers are about to forget that a chain has moved.

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/backup"
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 // Each power cut comes a little later after the command, so they meet the moves at different steps.

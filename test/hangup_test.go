@@ -7,7 +7,7 @@ import (
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Log rotation and a closed terminal both send SIGHUP, often to every process at once.

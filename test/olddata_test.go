@@ -11,8 +11,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/model/format"
 )
 
 // farFuture is a deadline in the year 4000.

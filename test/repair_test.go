@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/client"
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // With five nodes, each is the head, a middle and the tail of some chain.

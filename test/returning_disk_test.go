@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
 	"github.com/tallow-arcade/picket/internal/store"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // pair is a chain of two members, in which the key is "old".

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/client"
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // unseenMove is one that its chains have finished while the manager is down. Its target has since acknowledged a write.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/client"
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // Each chain has a spare here. At this copy rate a few megabytes take minutes, as real replicas do at the real one (C6).

@@ -14,13 +14,13 @@ import (
 	"testing"
 
 	"github.com/tallow-arcade/picket/client"
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/lab/workload"
-	"github.com/tallow-arcade/picket/internal/transport"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/net/transport"
 )
 
 //ci:long

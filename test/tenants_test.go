@@ -17,7 +17,7 @@ import (
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
-	"github.com/tallow-arcade/picket/internal/top"
+	"github.com/tallow-arcade/picket/internal/model/top"
 )
 
 // addTenants gives each the cluster's one password.

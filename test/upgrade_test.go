@@ -9,16 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/format"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // nextRelease is this one with one more format, which changes the checksum of every message between replicas, and of
 // every record in the log. This release would take both for damage. It logs when it first reads each, so that the test knows.
 var nextRelease = []clustertest.Edit{
-	{File: "format/format.go", From: "\t\"strings\"\n)", To: `"strings"; "sync"; "sync/atomic")
+	{File: "model/format/format.go", From: "\t\"strings\"\n)", To: `"strings"; "sync"; "sync/atomic")
 		func init() { Known.Newest++ }
 		var InUse atomic.Uint32
 		var seen sync.Map
@@ -32,10 +32,10 @@ var nextRelease = []clustertest.Edit{
 			return true
 		}`},
 	{File: "node/cluster.go", From: "c.chains.grow(len(m.Chains))\n\tc.changeMap(", To: "c.chains.grow(len(m.Chains)); format.InUse.Store(uint32(m.Settings.Format)); c.changeMap("},
-	{File: "peer/frame.go", From: `"hash/crc32"`, To: `"hash/crc32"; ` + formatPackage},
-	{File: "peer/frame.go", From: "(frame[4:], crc32.Checksum(body, castagnoli)", To: "(frame[4:], format.Seal(crc32.Checksum(body, castagnoli))"},
-	{File: "peer/receiver.go", From: `"hash/crc32"`, To: `"hash/crc32"; ` + formatPackage},
-	{File: "peer/receiver.go", From: "binary.LittleEndian.Uint32(frame[4:]) != crc32.Checksum(body, castagnoli)",
+	{File: "net/peer/frame.go", From: `"hash/crc32"`, To: `"hash/crc32"; ` + formatPackage},
+	{File: "net/peer/frame.go", From: "(frame[4:], crc32.Checksum(body, castagnoli)", To: "(frame[4:], format.Seal(crc32.Checksum(body, castagnoli))"},
+	{File: "net/peer/receiver.go", From: `"hash/crc32"`, To: `"hash/crc32"; ` + formatPackage},
+	{File: "net/peer/receiver.go", From: "binary.LittleEndian.Uint32(frame[4:]) != crc32.Checksum(body, castagnoli)",
 		To: `!format.Sealed("messages", binary.LittleEndian.Uint32(frame[4:]), crc32.Checksum(body, castagnoli))`},
 	{File: "store/wal/frame.go", From: `"hash/crc32"`, To: `"hash/crc32"; ` + formatPackage},
 	{File: "store/wal/frame.go", From: "id.checksum(offset+start, b[start+4:])", To: "format.Seal(id.checksum(offset+start, b[start+4:]))"},
@@ -43,7 +43,7 @@ var nextRelease = []clustertest.Edit{
 		To: `!format.Sealed("records", binary.BigEndian.Uint32(b), id.checksum(offset, b[4:size]))`},
 }
 
-const formatPackage = `"github.com/tallow-arcade/picket/internal/format"`
+const formatPackage = `"github.com/tallow-arcade/picket/internal/model/format"`
 
 // Two real builds take turns under traffic that may lose no request (U1 to U3).
 //

@@ -14,9 +14,9 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/drill"
 	"github.com/tallow-arcade/picket/internal/lab/history"
-	"github.com/tallow-arcade/picket/internal/transport"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 type drillCommands struct {

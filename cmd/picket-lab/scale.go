@@ -9,7 +9,7 @@ import (
 	"os"
 
 	"github.com/tallow-arcade/picket/internal/lab/drill"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 type scaleCommand struct {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/cli"
 	"github.com/tallow-arcade/picket/internal/lab/fault"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/net/transport"
 )
 
 type faultFlags struct {

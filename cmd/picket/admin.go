@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/net/transport"
 )
 
 // leaderPatience is how long an admin command waits for the managers to have a leader.

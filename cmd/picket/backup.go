@@ -10,9 +10,9 @@ import (
 
 	"filippo.io/age"
 
-	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/cli"
-	"github.com/tallow-arcade/picket/internal/textfile"
+	"github.com/tallow-arcade/picket/internal/sys/textfile"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 // copyFlags are shared by backup and archive.

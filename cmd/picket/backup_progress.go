@@ -8,9 +8,9 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/cli"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 // withBars runs a backup, a restore or a verification, and shows its progress on standard error.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/certs"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/net/certs"
+	"github.com/tallow-arcade/picket/internal/net/transport"
 )
 
 type certsCommand struct {

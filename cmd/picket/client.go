@@ -5,7 +5,7 @@ import (
 	"crypto/tls"
 
 	"github.com/tallow-arcade/picket/client"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/net/transport"
 )
 
 // clientFlags are shared by the commands that are ordinary clients of the nodes.

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 type devCommand struct {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // explainEvery is longer than a healthy start takes, so that one prints nothing before `ready`.

@@ -11,7 +11,7 @@ import (
 
 	"filippo.io/age"
 
-	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 type exportCommand struct {

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/client"
-	"github.com/tallow-arcade/picket/internal/durable"
-	"github.com/tallow-arcade/picket/internal/jsonline"
+	"github.com/tallow-arcade/picket/internal/sys/durable"
+	"github.com/tallow-arcade/picket/internal/tools/jsonline"
 )
 
 type feedCommand struct {

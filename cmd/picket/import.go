@@ -14,10 +14,10 @@ import (
 
 	"github.com/redis/rueidis"
 
-	"github.com/tallow-arcade/picket/internal/backup"
-	"github.com/tallow-arcade/picket/internal/dial"
-	"github.com/tallow-arcade/picket/internal/importer"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/net/dial"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
+	"github.com/tallow-arcade/picket/internal/tools/importer"
 )
 
 type importCommand struct {

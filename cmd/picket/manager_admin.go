@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/cli"
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 type managerCommands struct {

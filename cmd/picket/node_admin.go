@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/cli"
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 type nodeCommands struct {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 type purgeCommand struct {

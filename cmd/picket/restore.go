@@ -10,10 +10,10 @@ import (
 
 	"filippo.io/age"
 
-	"github.com/tallow-arcade/picket/internal/backup"
 	"github.com/tallow-arcade/picket/internal/cli"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 type restoreCommand struct {

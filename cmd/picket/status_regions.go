@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // regionRows has a row for each region that a node names.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/client"
-	"github.com/tallow-arcade/picket/internal/jsonline"
-	"github.com/tallow-arcade/picket/internal/top"
+	"github.com/tallow-arcade/picket/internal/model/top"
+	"github.com/tallow-arcade/picket/internal/tools/jsonline"
 )
 
 type tagCommands struct {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 type chainTrustIDsCommand struct {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 type upgradeCommand struct {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/tallow-arcade/picket/internal/auth"
-	"github.com/tallow-arcade/picket/internal/textfile"
+	"github.com/tallow-arcade/picket/internal/server/auth"
+	"github.com/tallow-arcade/picket/internal/sys/textfile"
 )
 
 // There is no --password: other users of a machine can read its command lines.

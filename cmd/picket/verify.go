@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tallow-arcade/picket/internal/backup"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 type verifyCommand struct {

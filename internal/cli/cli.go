@@ -15,7 +15,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/tallow-arcade/picket/internal/dial"
+	"github.com/tallow-arcade/picket/internal/net/dial"
 )
 
 // Main parses the command line into commands, a struct with a field for each

@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"github.com/tallow-arcade/picket/internal/manager"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/net/transport"
 )
 
 // ManagerCommand runs a manager.

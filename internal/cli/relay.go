@@ -1,6 +1,6 @@
 package cli
 
-import "github.com/tallow-arcade/picket/internal/transport"
+import "github.com/tallow-arcade/picket/internal/net/transport"
 
 // relayFlag is how `picket dev --regions` puts distance between its processes. No deployment needs it.
 type relayFlag struct {

@@ -6,8 +6,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/tallow-arcade/picket/internal/auth"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/server/auth"
 )
 
 // hangups is the SIGHUPs that a serving process gets. Log rotation and a closed terminal

@@ -7,8 +7,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/auth"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/server/auth"
 )
 
 // serverSecurity is the flags that nodes and managers share.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // B10

@@ -1,7 +1,7 @@
 package command
 
 import (
-	"github.com/tallow-arcade/picket/internal/acl"
+	"github.com/tallow-arcade/picket/internal/command/acl"
 )
 
 // body is what a Request asks for: one command, a TXN, an EXEC, or a stage of a transfer.

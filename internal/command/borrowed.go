@@ -1,8 +1,8 @@
 package command
 
 import (
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // A request may get its final reply from the receipt of an owner that its repeat need not name. It then leaves a

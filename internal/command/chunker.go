@@ -3,7 +3,7 @@ package command
 import (
 	"bytes"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // RowChunker divides a snapshot's rows into the entries of a restore. It puts each key's deadlines after its

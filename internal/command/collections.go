@@ -3,7 +3,7 @@ package command
 import (
 	"encoding/binary"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // collection is a hash, a set, or the members of a sortedSet. A set is a hash whose values are empty.

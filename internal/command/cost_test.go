@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 const purchase = "TXN {p} 01900000-0000-7000-8000-000000000001 5 REQUIRE GE 3 GET {p}wallet " +

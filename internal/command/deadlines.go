@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // A deadline does nothing by itself: a key is there until an entry deletes it (E3). So reads never

@@ -3,8 +3,8 @@ package command
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // draft collects a request's effects, and shows them to its later steps.

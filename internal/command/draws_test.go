@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // A run is thrown away if its reply outgrows its room, or it needs the disk. If the next drew afresh, long members and cold ones would come up less often.

@@ -3,7 +3,7 @@ package command
 import (
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // Its inbox would take a backup's pending transfers for ones that it had long settled.

@@ -3,7 +3,7 @@ package command
 import (
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/model/format"
 )
 
 func TestAStackIsHeldWhetherItLeftWholeOrByCount(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallow-arcade/picket/internal/script"
+	"github.com/tallow-arcade/picket/internal/command/script"
 )
 
 // A script is a command like any other, so it may stand alone, be queued in a MULTI, or be a step of a TXN.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // timeForm is one of the four ways in which a command gives or shows a deadline.

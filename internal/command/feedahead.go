@@ -3,8 +3,8 @@ package command
 import (
 	"math"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // The entry with which slots came to a chain may have aged out, or been lost in a restore. But while a feed has older

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 func TestTheFeedOfAChainThatMayReturnDoesNotEnd(t *testing.T) { // M5

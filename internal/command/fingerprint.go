@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallow-arcade/picket/internal/script"
+	"github.com/tallow-arcade/picket/internal/command/script"
 )
 
 // The receipt of a TXN with a script notes two more facts, so that a repeat can get its reply:

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // C9. Each sale's first part has been settled, so only payees' parts are left.

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 // FuzzRequests runs every command, alone and in a TXN, an EXEC and a TRANSFER, with words at each limit, over keys that are

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // frozen is a state whose scans cost what they yield, unlike kv.Memory's. It counts what is read.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"strconv"
 
-	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/model/format"
 )
 
 // goods are what one step of a transfer moves. Each kind is a count that can be taken from

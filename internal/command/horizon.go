@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // Horizon returns the time before which UUIDv7 request IDs are refused (W6),

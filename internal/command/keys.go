@@ -3,7 +3,7 @@ package command
 import (
 	"encoding/binary"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // header is what a key's empty field holds.

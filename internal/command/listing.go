@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Listing says that the restore of a tag has listed a transfer within one chain. Like the transfer's trace, it is stored

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // A restore cannot know which UUIDv7s its slots had spent in their last moments, so those slots refuse all earlier ones (B4).

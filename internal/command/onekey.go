@@ -1,6 +1,6 @@
 package command
 
-import "github.com/tallow-arcade/picket/internal/kv"
+import "github.com/tallow-arcade/picket/internal/model/kv"
 
 // OnlyKey returns the kv key of a short command that names just one, and is no script. Otherwise it returns nil.
 // Running such a read takes a time that the key's size bounds.

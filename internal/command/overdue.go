@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // While the head is behind with expiry, a write first deletes what is due of all that it could see (E4).

@@ -3,7 +3,7 @@ package command
 import (
 	"encoding/binary"
 
-	"github.com/tallow-arcade/picket/internal/store/record"
+	"github.com/tallow-arcade/picket/internal/model/record"
 )
 
 // packedReader is a state that can hand a small key over in one piece. Listing a key through

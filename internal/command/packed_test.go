@@ -7,7 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/tallow-arcade/picket/internal/store/record"
+	"github.com/tallow-arcade/picket/internal/model/record"
 )
 
 func TestAPackedKeyIsListedAsItIsFieldByField(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallow-arcade/picket/internal/acl"
+	"github.com/tallow-arcade/picket/internal/command/acl"
 )
 
 // A user's rules are checked by the node that the client has reached, before the request starts. Only what the words do not

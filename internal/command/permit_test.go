@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/acl"
+	"github.com/tallow-arcade/picket/internal/command/acl"
 	"github.com/tallow-arcade/picket/internal/lab/redistest"
 )
 

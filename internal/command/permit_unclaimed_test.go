@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/acl"
+	"github.com/tallow-arcade/picket/internal/command/acl"
 )
 
 func TestATransferNeedsItsUnclaimedKeys(t *testing.T) {

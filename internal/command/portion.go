@@ -7,8 +7,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Portion is the part of one chain's state that another needs in order to serve a range of its slots: the slots' own rows,

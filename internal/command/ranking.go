@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // ranking keeps a sorted set's entries in order, and counts them: it is a B+ tree whose branches know how many

@@ -3,7 +3,7 @@ package command
 import (
 	"bytes"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 func rename(x *execution, c call) result {

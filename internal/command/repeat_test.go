@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/script"
+	"github.com/tallow-arcade/picket/internal/command/script"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 func TestATransferThatIsRepeatedFromItsOtherSideSpendsItsIDThere(t *testing.T) {

@@ -1,6 +1,6 @@
 package command
 
-import "github.com/tallow-arcade/picket/internal/kv"
+import "github.com/tallow-arcade/picket/internal/model/kv"
 
 // inReplayOrder shows an entry's Ops in an order in which no hash, set or sorted set is ever empty, unless it really was.
 //

@@ -3,8 +3,8 @@ package command
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // A transfer is known by its home chain and a serial, and neither means anything in a cluster with other chains.

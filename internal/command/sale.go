@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Only the home stores all the parts of a transfer with further payees. If the home is lost, any part that is left must

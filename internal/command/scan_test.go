@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 func TestScansReturnWhatStaysExactlyOnceWhileTheRestChanges(t *testing.T) {

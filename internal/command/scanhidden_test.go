@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/acl"
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/command/acl"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 func TestAScanAmongManyHiddenKeysShowsEachOtherOnce(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // TestScenarios runs the stories in testdata/scenarios. Regenerate them with -rewrite.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallow-arcade/picket/internal/acl"
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/command/acl"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // Two tenants may share a hash tag, as t1:{p:1} and t2:{p:1} do, and neither may spend the other's request IDs or read its replies.

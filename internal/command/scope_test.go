@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/acl"
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/command/acl"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Three tenants use the same IDs under the same two tags of one slot. Each must be answered as if it had the chain to itself.

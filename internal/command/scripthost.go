@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/script"
+	"github.com/tallow-arcade/picket/internal/command/script"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // A large tag is restored in many entries, and is sealed meanwhile (B3). The chain's gate keeps reads from it, and this file all that runs at the head.

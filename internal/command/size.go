@@ -3,8 +3,8 @@ package command
 import (
 	"encoding/binary"
 
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // Every write that makes or removes a key changes the chain's count of keys. A statistic must not stop those writes,

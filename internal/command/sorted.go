@@ -4,7 +4,7 @@ import (
 	"errors"
 	"math"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // Redis's errors about sorted sets.

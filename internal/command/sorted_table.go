@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/model/format"
 )
 
 // A removal writes the pages that it leaves, which are more than the member. So only DEL is sure to work on a disk with no reserve.

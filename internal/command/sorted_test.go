@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // checkRanking fails unless a sorted set's ranking has just its members, in order, within the bounds, in pages of the

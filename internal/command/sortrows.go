@@ -3,8 +3,8 @@ package command
 import (
 	"bytes"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // SortRows divides what a chain's backup has, for a restore of that same chain: the rows of no slot, and those of the slots that it is to serve.

@@ -3,7 +3,7 @@ package command
 import (
 	"errors"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // errStranded answers a read that would show what only an outage has kept from expiring (E3).

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // stream is a stream's header. Entries lie under consecutive numbers rather than under their IDs, which

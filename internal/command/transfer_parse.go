@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // These bounds keep a refund far below every limit on what a request does (T5).

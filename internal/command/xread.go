@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // Nothing in this package waits, so XREAD runs as if it had no BLOCK. That is all it does in a MULTI, a TXN or a script.

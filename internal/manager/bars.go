@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/arbiter"
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/arbiter"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // barRepeat is how often an arbiter is asked again whether its promises have run out.

@@ -3,9 +3,9 @@ package manager
 import (
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/arbiter"
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/arbiter"
 )
 
 // The simulator cannot show this part of L6, since its leader knows at once when it is deposed.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 var errCampaigning = errors.New("this manager is collecting votes itself")

@@ -3,8 +3,8 @@ package manager
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // largeStatus is the most chains whose status is quick to pass around, and fits on a page.

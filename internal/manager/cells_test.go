@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/transport"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/net/transport"
 )
 
 func TestALargeStatusComesWholeToACallerThatReachesOnlyFollowers(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/timeofday"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/timeofday"
 )
 
 // clockProblems reports the nodes that are in doubt of the time of day (E1).

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 func TestStatusSaysThatAJumpWaitsOnlyIfItDoes(t *testing.T) { // E1

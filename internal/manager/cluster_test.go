@@ -16,12 +16,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/fault"
-	"github.com/tallow-arcade/picket/internal/peer"
-	"github.com/tallow-arcade/picket/internal/transport"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/net/peer"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // patience only ends a test that would otherwise hang.

@@ -11,8 +11,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // Raft's entries and snapshots are JSON. With 16,384 chains one can be 30 MB, and a failover or a restart waits for it.

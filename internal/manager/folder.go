@@ -19,10 +19,10 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/durable"
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/notes"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/notes"
+	"github.com/tallow-arcade/picket/internal/sys/durable"
 )
 
 // folder is a manager's data folder, locked for this process.

@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"sync"
 
-	"github.com/tallow-arcade/picket/internal/origin"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/origin"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // folderRecord is what a manager leaves for its next process (M11).

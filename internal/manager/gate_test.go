@@ -6,7 +6,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/tallow-arcade/picket/internal/notes"
+	"github.com/tallow-arcade/picket/internal/protocol/notes"
 )
 
 func TestARequestTravelsBesideItsNoteAndItsAnswerWaits(t *testing.T) { // M3

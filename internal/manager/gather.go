@@ -3,8 +3,8 @@ package manager
 import (
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // gathering holds a distant leader's round back for the rest of an event's reports (M9).

@@ -7,8 +7,8 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // The library commits nothing during a hand-over, and does not end one that waits for a follower.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // cluster returns the one that this manager runs, or "". With an empty disk it learns that from its note, well before it has a map.

@@ -23,13 +23,13 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/monitor"
-	"github.com/tallow-arcade/picket/internal/notes"
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/transport"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/net/monitor"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/protocol/notes"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // Options describe one manager.

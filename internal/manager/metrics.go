@@ -1,9 +1,9 @@
 package manager
 
 import (
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/monitor"
-	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/net/monitor"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 func (m *manager) measure(out monitor.Metrics) {

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // observer hands the nodes' reports to the planner. It fetches them when they are

@@ -10,7 +10,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/tallow-arcade/picket/internal/notes"
+	"github.com/tallow-arcade/picket/internal/protocol/notes"
 )
 
 var errStarted = errors.New("the manager has started")

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // During an alarm the managers repair nothing, and their idea of who holds a chain is out of date (M4).

@@ -3,7 +3,7 @@ package manager
 import (
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // A node that is told so has its scans cover every chain, and a tour of the masters would list each key many times.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // roster says who the managers are and where. Raft knows them by name alone, and

@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // fullBelow is the room below which a manager calls its disk full.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 func TestStatusNamesAManagerWhoseDiskIsFull(t *testing.T) {

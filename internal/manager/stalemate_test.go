@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/transport"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/net/transport"
 )
 
 // narrowNetwork loses the writes that are larger than a greeting or a heartbeat, on the connections that isNarrow picks.

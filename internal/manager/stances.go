@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // pulsesPerTrip sets how much longer than half a round trip a short chain's write waits.

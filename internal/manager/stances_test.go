@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 func TestAMajorityStandsOnlyWithItsLeaderAndInOneTerm(t *testing.T) { // W5

@@ -9,7 +9,7 @@ import (
 	"github.com/hashicorp/raft"
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 
-	"github.com/tallow-arcade/picket/internal/notes"
+	"github.com/tallow-arcade/picket/internal/protocol/notes"
 )
 
 // termKey is where the Raft library keeps its term.

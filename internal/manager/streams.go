@@ -11,12 +11,12 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/footprint"
-	"github.com/tallow-arcade/picket/internal/peer"
-	"github.com/tallow-arcade/picket/internal/transport"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/net/peer"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/sys/footprint"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // streams gives Raft its connections, through the Network and by managers' names.

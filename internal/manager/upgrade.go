@@ -7,9 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // upgrade takes the cluster to a format, in the two steps of U2. The caller repeats it until both are done.

@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // checkSite finds the folder uprooted if most of the managers' addresses are new to it (I8).

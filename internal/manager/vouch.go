@@ -5,12 +5,12 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/notes"
-	"github.com/tallow-arcade/picket/internal/origin"
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/notes"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
+	"github.com/tallow-arcade/picket/internal/sys/origin"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // This file is M11. All managers together can release a bar with no witness (V7), but all of them may have been put back to an

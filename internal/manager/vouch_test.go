@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/notes"
-	"github.com/tallow-arcade/picket/internal/origin"
-	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/notes"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
+	"github.com/tallow-arcade/picket/internal/sys/origin"
 )
 
 func TestM11ViewsWaitOnlyIfSeveralFoldersWereReplaced(t *testing.T) {

@@ -3,10 +3,10 @@ package node
 import (
 	"sync"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/peer"
-	"github.com/tallow-arcade/picket/internal/prefetch"
+	"github.com/tallow-arcade/picket/internal/net/peer"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 )
 
 // upcoming is an event that is about to be run, as one of a group.

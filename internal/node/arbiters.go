@@ -4,10 +4,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 // arbiterAsks gathers what the replicas ask of their arbiters in one tick (L5),

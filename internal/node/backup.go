@@ -6,10 +6,10 @@ import (
 	"net"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/backup"
-	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/store"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 // maxOperators bounds the connections of backup, restore and verify, each of which may hold a snapshot open.

@@ -3,10 +3,10 @@ package node
 import (
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/leaseclock"
-	"github.com/tallow-arcade/picket/internal/monitor"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/net/monitor"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/sys/leaseclock"
 )
 
 func now() chain.Time { return leaseclock.Now() }

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/peer"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/backend"
-	"github.com/tallow-arcade/picket/internal/transport"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // cluster is what a node has once a manager has told it which cluster it is in.

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/backup"
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/transport"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 // Clients are served as soon as the node has joined. One that found no views would be told that there are no keys.

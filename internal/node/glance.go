@@ -1,11 +1,11 @@
 package node
 
 import (
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/leaseclock"
-	"github.com/tallow-arcade/picket/internal/prefetch"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/store"
+	"github.com/tallow-arcade/picket/internal/sys/leaseclock"
+	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 )
 
 // These are the parts of backend.Backend and backend.Replica that let reads be answered several at a time.

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/durable"
-	"github.com/tallow-arcade/picket/internal/timeofday"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/protocol/timeofday"
+	"github.com/tallow-arcade/picket/internal/sys/durable"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // jumpFile exists while a jump of the clocks waits for the operator, so that restarting every node does not make it true (E1).

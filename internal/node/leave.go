@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 const (

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/net/peer"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 // lossWatch belongs to the goroutine that takes the node's reports.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/peer"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/peer"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 func TestALateTickInAMailboxMakesTheNodeBusy(t *testing.T) {

@@ -14,10 +14,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/lineage"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/protocol/lineage"
 	"github.com/tallow-arcade/picket/internal/store"
-	"github.com/tallow-arcade/picket/internal/transport"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // A store that has met damage asks other nodes for what it needs, on a connection for each question.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 func TestAChainAsksEveryNodeButTakesNoKeysFromBeforeAFork(t *testing.T) { // D2

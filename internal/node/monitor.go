@@ -6,12 +6,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/monitor"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/net/monitor"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
 	"github.com/tallow-arcade/picket/internal/store"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // ready does not depend on the managers once there is a map: whole chains need none.

@@ -7,8 +7,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/move"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/protocol/move"
 )
 
 const (

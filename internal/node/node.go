@@ -14,25 +14,25 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/auth"
-	"github.com/tallow-arcade/picket/internal/backup"
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/duty"
-	"github.com/tallow-arcade/picket/internal/eventloop"
-	"github.com/tallow-arcade/picket/internal/footprint"
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/monitor"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/net/monitor"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/node/courier"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/protocol/duty"
+	"github.com/tallow-arcade/picket/internal/protocol/timeofday"
 	"github.com/tallow-arcade/picket/internal/server"
+	"github.com/tallow-arcade/picket/internal/server/auth"
+	"github.com/tallow-arcade/picket/internal/server/eventloop"
 	"github.com/tallow-arcade/picket/internal/server/wake"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/store/feed"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
-	"github.com/tallow-arcade/picket/internal/timeofday"
-	"github.com/tallow-arcade/picket/internal/transfer"
-	"github.com/tallow-arcade/picket/internal/transport"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/footprint"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 // Options configure a node.
@@ -86,7 +86,7 @@ type node struct {
 	session *control.Session
 	server  *server.Server
 	wakes   *wake.Board // the server's
-	courier *transfer.Courier
+	courier *courier.Courier
 	cluster atomic.Pointer[cluster]
 
 	changed                 wait.Signal  // a replica wants a tick soon
@@ -190,7 +190,7 @@ func Run(ctx context.Context, options Options) error {
 		Managers: n.Managers, Network: n.Network, Logger: n.Logger, Report: n.report, OnMap: n.onMap,
 		OnNearby: n.nearby.answer, Dir: n.Dir, Traffic: n.trafficMeter(),
 	})
-	n.courier = transfer.NewCourier(n.Info.Name, n, n.Logger)
+	n.courier = courier.NewCourier(n.Info.Name, n, n.Logger)
 	n.loop = eventloop.New()
 	defer n.loop.Close()
 	n.flusher = n.loop.NewTask()

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/origin"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/sys/origin"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // home is where a node's folder was last used. A folder that turns up as other files, or under another system, may be a copy.

@@ -1,6 +1,6 @@
 package node
 
-import "github.com/tallow-arcade/picket/internal/chain"
+import "github.com/tallow-arcade/picket/internal/protocol/chain"
 
 // pairHost is the node as a chain.PairHost.
 type pairHost struct{ node *node }

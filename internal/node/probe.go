@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/durable"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/sys/durable"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // probeFile is written only to see that the disk answers.

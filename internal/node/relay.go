@@ -7,9 +7,9 @@ import (
 	"net"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/peer"
+	"github.com/tallow-arcade/picket/internal/net/peer"
+	"github.com/tallow-arcade/picket/internal/net/transport"
 	"github.com/tallow-arcade/picket/internal/server/forward"
-	"github.com/tallow-arcade/picket/internal/transport"
 )
 
 var _ forward.Relayer = (*node)(nil)

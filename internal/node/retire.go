@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 // freeIfGone forgets the replica of a chain that has gone, once it has dropped its copy.

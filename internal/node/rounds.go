@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/pace"
+	"github.com/tallow-arcade/picket/internal/sys/pace"
 )
 
 // rounds batches a node's writes, on the disk and on the links together.

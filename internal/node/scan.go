@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // scanReported is how long the node's reports tell of a scan. It outlasts a change of the leading manager.

@@ -3,9 +3,9 @@ package node
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // storedTenures returns the last tenure in each log that has one. No replica may have started yet.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/footprint"
-	"github.com/tallow-arcade/picket/internal/prefetch"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/sys/footprint"
+	"github.com/tallow-arcade/picket/internal/sys/prefetch"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // tick lets time pass for all replicas that are awake at once, so that their messages

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/server/functions"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
 )

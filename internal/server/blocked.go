@@ -6,12 +6,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 	"github.com/tallow-arcade/picket/internal/server/wake"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 const (

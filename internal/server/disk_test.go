@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 const diskDelay = time.Millisecond

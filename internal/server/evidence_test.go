@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/auth"
-	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/server/auth"
 )
 
 func TestOutcomeShowsEvidenceOnlyToAUserWhoMayReadIt(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/auth"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/auth"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 )
 
 // These tests are about what a connection can make its node hold.

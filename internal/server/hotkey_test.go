@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
 )
 

@@ -8,12 +8,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
 	"github.com/tallow-arcade/picket/internal/server/redis"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 func TestWritesAndReadsOfASlotShareOneCommit(t *testing.T) {

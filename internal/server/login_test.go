@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/auth"
+	"github.com/tallow-arcade/picket/internal/server/auth"
 )
 
 const backEnd, outsider = "127.0.0.1", "127.0.0.2"

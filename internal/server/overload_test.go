@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 	"github.com/tallow-arcade/picket/internal/server/throttle"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // flood has each connection send so many reads from the disk at once, and returns a function that waits for their replies.

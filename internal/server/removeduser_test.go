@@ -7,7 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tallow-arcade/picket/internal/auth"
+	"github.com/tallow-arcade/picket/internal/server/auth"
 )
 
 func TestARemovedUserBeginsNoRequestAndStaysListed(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 func TestAMasterScansWhatAClientMayTakeItToHead(t *testing.T) {

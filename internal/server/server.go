@@ -23,12 +23,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/auth"
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/eventloop"
-	"github.com/tallow-arcade/picket/internal/footprint"
-	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/server/auth"
 	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/server/eventloop"
 	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/server/functions"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
@@ -36,8 +36,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/server/throttle"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
 	"github.com/tallow-arcade/picket/internal/server/wake"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/footprint"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 const errStopping chain.TryAgain = "this node is shutting down"

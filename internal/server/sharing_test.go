@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/script"
+	"github.com/tallow-arcade/picket/internal/command/script"
+	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/server/forward"
 )
 

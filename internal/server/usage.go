@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/model/top"
 	"github.com/tallow-arcade/picket/internal/server/redis"
 	"github.com/tallow-arcade/picket/internal/server/traffic"
-	"github.com/tallow-arcade/picket/internal/top"
 )
 
 // connections returns the clients', oldest first.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/top"
+	"github.com/tallow-arcade/picket/internal/model/top"
 )
 
 func TestCommandsAndKeysAreCounted(t *testing.T) {

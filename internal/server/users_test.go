@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/auth"
+	"github.com/tallow-arcade/picket/internal/server/auth"
 )
 
 func loadUsers(t *testing.T, lines ...string) (*auth.Users, error) {

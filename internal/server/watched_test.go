@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/resp"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/server/resp"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 const watchedBytes = 1_000_000

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"unsafe"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/prefetch"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/cache"
 	"github.com/tallow-arcade/picket/internal/store/engine"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 )
 
 // Ahead asks for the memory that some entries of several chains will need when they are applied. It is only a hint.

@@ -1,8 +1,8 @@
 package store
 
 import (
+	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/store/cache"
-	"github.com/tallow-arcade/picket/internal/store/record"
 )
 
 // The cache has one of three things for a key: its whole record, a stub if the tables have it as

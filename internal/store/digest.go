@@ -6,9 +6,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // ErrPassed says that the chain had applied later entries before DigestAt was called.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallow-arcade/picket/internal/store/record"
+	"github.com/tallow-arcade/picket/internal/model/record"
 )
 
 // frozenDelta is what the changes that are being written back do to one key.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"hash/maphash"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/store/cache"
-	"github.com/tallow-arcade/picket/internal/store/record"
 )
 
 // A miss fetches its key's whole kv.Group, which is nearly always one player. Those keys lie in a block or two,

@@ -14,11 +14,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/record"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
-	"github.com/tallow-arcade/picket/internal/store/record"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // TestMain keeps the default run short under the race detector. `make test-long` asks for more.

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/prefetch"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/store/cache"
 	"github.com/tallow-arcade/picket/internal/store/engine"
-	"github.com/tallow-arcade/picket/internal/store/record"
+	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 )
 
 // Holds reports whether the keys can most likely be read without the disk. It asks for their memory too,

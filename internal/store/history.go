@@ -5,9 +5,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/feed"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 const (

@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/lineage"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/record"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/lineage"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/engine"
-	"github.com/tallow-arcade/picket/internal/store/record"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // Peers are the other nodes, as Mend needs them.

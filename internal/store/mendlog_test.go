@@ -7,10 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/lineage"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/lineage"
 	"github.com/tallow-arcade/picket/internal/store/disk"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // writesIn returns a log with a write in each of these views. The value of each is the noise of its number.

@@ -1,8 +1,8 @@
 package store
 
 import (
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // A node that has been away fetches the entries that it missed (C1). At the peak the log may reach back only half a

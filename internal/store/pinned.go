@@ -1,6 +1,6 @@
 package store
 
-import "github.com/tallow-arcade/picket/internal/kv"
+import "github.com/tallow-arcade/picket/internal/model/kv"
 
 // An open Reading keeps the memtables and tables of its moment, and every blob file that has been retired since.
 // Whoever holds one for long must watch Pinned, and close it when that says so.

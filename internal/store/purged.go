@@ -3,8 +3,8 @@ package store
 import (
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/disk"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // purgedFile says how far each chain had got when the last purge began. The feed outlasts a purge, and has the entries before that.

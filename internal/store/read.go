@@ -7,10 +7,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/engine"
-	"github.com/tallow-arcade/picket/internal/store/record"
 )
 
 const (

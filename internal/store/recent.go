@@ -9,7 +9,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/store/record"
+	"github.com/tallow-arcade/picket/internal/model/record"
 )
 
 // recent lists changes in the order in which they were applied.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"math/rand/v2"
 
+	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/store/engine"
-	"github.com/tallow-arcade/picket/internal/store/record"
 )
 
 // Once largeKeys is full, admitOneIn of the readings bring in the pages that they miss. A page costs

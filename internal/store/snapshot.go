@@ -10,13 +10,13 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/engine"
 	"github.com/tallow-arcade/picket/internal/store/feed"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // pinned is a chain's state at one position, which stays so until it is closed.

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/engine"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // Need is what a damaged store asks of a peer: a run of entries if Last is set, and otherwise a Gap or a span of keys.

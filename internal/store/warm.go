@@ -8,11 +8,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallow-arcade/picket/internal/footprint"
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/store/cache"
 	"github.com/tallow-arcade/picket/internal/store/engine"
-	"github.com/tallow-arcade/picket/internal/store/record"
+	"github.com/tallow-arcade/picket/internal/sys/footprint"
 )
 
 const (

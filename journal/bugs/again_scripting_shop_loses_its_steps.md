@@ -7,5 +7,5 @@ Scripts: `again_scripting_shop_loses_its_steps`. **Fixed.**
 - **How it showed.** Every step got `NOPERM`.
 - **Cause.** `FUNCTION LOAD` was counted as another write, though it writes no key.
 - **Fix.** Only writes of keys count.
-- **Test.** `TestAShopThatMayRunScriptsKeepsItsSteps` in `internal/acl`.
+- **Test.** `TestAShopThatMayRunScriptsKeepsItsSteps` in `internal/command/acl`.
 - **Cost.** None.

@@ -9,7 +9,7 @@ Scripts: `apps_lua_differences_not_listed`. **Fixed.**
   pieces of 32 that follow each other. `acl_check_cmd` asks the check that `redis.call` makes. The logarithm has
   [its own file](scripts_powers_differ.md).
 - **Not chosen.** Not counting the `elseif`s: the compiler searches each level for each variable, so its time would be quadratic.
-- **Test.** `TestLongListsRunAsInRedis` and `TestLongChainsOfElseifRunAsInRedis` in `internal/script`, and
+- **Test.** `TestLongListsRunAsInRedis` and `TestLongChainsOfElseifRunAsInRedis` in `internal/command/script`, and
   `TestAScriptCanAskWhatItsUserMayRun` in `internal/command`.
 - **Cost.** Each value of such a list counts 16 bytes of the run's memory. Shorter lists and chains compile as before.
 - **Left.** A function's locals and the values of one shorter list still share 200 registers. `acl_check_cmd` raises an error for

@@ -8,7 +8,7 @@ Scripts: `atlas_reused_id_dispossesses_sound_chain`. **Narrowed.**
 - **Fix.** The first split after a rebuild passes over 64 IDs, or a multiple after further rebuilds. A missed chain that returns raises the alarm, and the next rebuild gives it its slots.
   Where `07516e4a` has already reused an ID, records with different first slots count as different chains. The rebuild asks for consent, and names the folders to copy.
   Keeping the copy with the best log was tried first, and picked the forgotten chain: the two chains' views cannot be compared.
-- **Test.** `TestM5ASplitAfterARebuildTakesNoIDThatAMissedChainMayHave`, `TestM5AReusedIDCostsNoOtherChainItsSlots` and `TestM5ConsentIsAskedIfTwoChainsShareAnID` in `internal/plan`.
+- **Test.** `TestM5ASplitAfterARebuildTakesNoIDThatAMissedChainMayHave`, `TestM5AReusedIDCostsNoOtherChainItsSlots` and `TestM5ConsentIsAskedIfTwoChainsShareAnID` in `internal/protocol/plan`.
 - **Cost.** 64 to 256 of a cluster's 32,768 IDs, for each rebuild that a split follows.
 - **What is left.** A rebuild that misses more than 64 of the newest chains can still give one of their IDs out again. If their disks then return, the next rebuild asks for consent as above, and drops nothing unasked.
   No number to pass over is always right, since disks that are old enough hide any number of splits. Random IDs would do, but chains are kept in arrays by ID, and transfers and cursors store it in two bytes.

@@ -11,5 +11,5 @@
   They are in the log alone, since the survey reads only entries, and a report always comes later than the backup that lacks its transfer.
 - **Weighed.** A record with the managers would need a bound, and a format of its own. One in the backup's folder would need write access, and miss a restore from another backup.
 - **Left.** After a run that reports and then fails, the line says `LOOK AGAIN` though nothing was undone. A command or a head of format 8 leaves no report.
-- **Test.** `TestALostChainsListTellsOfRestoredPlayers` and `TestALostChainsListTellsOfItsOwnRestoredPlayers` in `internal/backup`.
+- **Test.** `TestALostChainsListTellsOfRestoredPlayers` and `TestALostChainsListTellsOfItsOwnRestoredPlayers` in `internal/tools/backup`.
 - **Cost.** A look at each surveyed entry. A tag's restore logs an entry in each chain that the player has traded with, which must take writes unless `--partial` is given.

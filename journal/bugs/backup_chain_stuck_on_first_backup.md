@@ -7,5 +7,5 @@ Script: `backup_chain_stuck_on_first_backup`. **Fixed.**
 - **Cause.** A sealed chain was emptied only for another run from the same cut.
 - **Fix.** The error says what is wrong, and `--start-over` empties the chain. It is not the default, since the seal does not tell which backup is newer, and a slip would lose writes.
   The script now gives that flag when it is told to.
-- **Test.** `TestAnInterruptedChainStartsOverFromAnotherBackupIfAsked` in `internal/backup`.
+- **Test.** `TestAnInterruptedChainStartsOverFromAnotherBackupIfAsked` in `internal/tools/backup`.
 - **Cost.** A flag.

@@ -6,5 +6,5 @@ Scripts: `backup_killed_restore_cannot_resume`. **Fixed.**
 - **How it showed.** The second run found the chains sealed for "another backup".
 - **Cause.** It chose the newest cut anew.
 - **Fix.** The name under which chains are sealed has the number of the cut, and a later run goes on with that cut and says so.
-- **Test.** `TestARestoreCarriesOnWithItsOwnCut` and `TestKillsAndDamage` in `internal/backup`.
+- **Test.** `TestARestoreCarriesOnWithItsOwnCut` and `TestKillsAndDamage` in `internal/tools/backup`.
 - **Cost.** An earlier release cannot carry on with a restore that this one began.

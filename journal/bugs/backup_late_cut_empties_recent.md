@@ -7,5 +7,5 @@ No script. **Fixed.**
   If it had sealed the chain already and was interrupted, no later run could go on, since the chain held "another backup".
 - **Cause.** A new cut deletes `recent/`. The command passed over the missing files as needless, but kept to the older cut. And a restore could start over only from the very same cut.
 - **Fix.** Once it has read the archive, the command counts the cuts again, and begins anew if there are more. A chain that was sealed for the cut before the newest is emptied and filled again.
-- **Test.** `TestACutThatIsStoredAmidARestore` in `internal/backup`.
+- **Test.** `TestACutThatIsStoredAmidARestore` in `internal/tools/backup`.
 - **Cost.** Two more listings of the storage.

@@ -6,5 +6,5 @@ Scripts: `backup_many_chains_no_cut`. **Fixed.**
 - **How it showed.** `picket backup` always failed, with "unexpected end of JSON input".
 - **Cause.** The reply has a position for each chain, and its length of two bytes wrapped around.
 - **Fix.** A longer message has a length of 0, which none had before, and then one of four bytes.
-- **Test.** `TestALongValueArrivesWhole` in `internal/peer`.
+- **Test.** `TestALongValueArrivesWhole` in `internal/net/peer`.
 - **Cost.** None. Both sides must be of this release for such a message.

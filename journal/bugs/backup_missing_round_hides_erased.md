@@ -6,5 +6,5 @@ Script: `backup_missing_round_hides_erased`. **Fixed.**
 - **How it showed.** An archive was copied without `recent/`. A player who was erased after its newest cut came back unlisted, with exit code 0.
 - **Cause.** The list was made from the files that were there, and not compared with `count/`.
 - **Fix.** It is compared, whichever cut is restored. The restore goes on, says that others may come back too, and exits with 3.
-- **Test.** `TestMissingRecentChangesMayHideAnErasure` in `internal/backup`.
+- **Test.** `TestMissingRecentChangesMayHideAnErasure` in `internal/tools/backup`.
 - **Cost.** A few more listings.

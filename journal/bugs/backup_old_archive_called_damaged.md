@@ -8,4 +8,4 @@ Script: `backup_old_archive_called_damaged`. **No fix:** a [limit](../../docs/pr
 - **Left.** The two cannot be told apart, and to pass both would hide lost writes. The error now names both.
   Dropping the old formats does not end it, since archives must open for good. Nor can a migration, which would have only the same files to go by.
   The restore brings back all that the files hold, and only its warning is in doubt. No archive of `96b4ed3` or later is affected.
-- **Test.** The script, and `TestAnArchiveWithoutItsCutsIsNoPlainBackup` in `internal/backup` for the error.
+- **Test.** The script, and `TestAnArchiveWithoutItsCutsIsNoPlainBackup` in `internal/tools/backup` for the error.

@@ -8,5 +8,5 @@ Scripts: `backup_other_restore_opens_stale_chain`. **Fixed.**
 - **Cause.** The waiting chain noted whom it waited for, but not how far it had read them.
 - **Fix.** The note has those positions. A restore that goes further leaves the chain sealed, and says to run its restore again, which reads the rest.
   The script first took the chain for open, and now runs that restore again when it is told to.
-- **Test.** `TestAWaitingChainIsNotOpenedPastWhatItHasRead` in `internal/backup`.
+- **Test.** `TestAWaitingChainIsNotOpenedPastWhatItHasRead` in `internal/tools/backup`.
 - **Cost.** One more run of the command in that case.

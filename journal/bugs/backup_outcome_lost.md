@@ -11,6 +11,6 @@ Scripts: `backup_outcome_lost`, `backup_outcome_guessed`. **Fixed.**
 - **Fix.** Nothing is inferred from an absence. Each transfer gets a label: a count with no gaps for its pair of chains, and its head's view, which differs after any loss of writes.
   As an inbox forgets outcomes, it notes the runs of labels that were done, and those that were refused (T7). A sold-out drop is one run. The restore asks for that, and if the other chain is down, the courier gets it later.
   A transfer that is in no run is listed, or stays pending. So is one from before format 8, or from over a year ago.
-- **Test.** `TestAnOutcomeOutlastsTheFloorAndTheHorizon` and `TestNoOutcomeIsGuessed` in `internal/command`, and `TestALateRestoreEndsEveryTransfer` in `internal/backup`, which used to expect the loss.
+- **Test.** `TestAnOutcomeOutlastsTheFloorAndTheHorizon` and `TestNoOutcomeIsGuessed` in `internal/command`, and `TestALateRestoreEndsEveryTransfer` in `internal/tools/backup`, which used to expect the loss.
 - **Cost.** Format 8. A transfer writes three more small rows and deletes two of them. A run takes about 20 bytes for a year, and a new one begins with each change of the outcome, or of the home's view.
   The labels are in rows of their own, so the commands of earlier releases still read outboxes and inboxes.

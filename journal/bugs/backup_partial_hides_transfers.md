@@ -6,5 +6,5 @@ Scripts: `backup_partial_hides_transfers`. **Fixed.**
 - **How it showed.** It said that no transfers crossed, and a repeat of one paid again.
 - **Cause.** A missing chain has the zero position, and "from zero up to the newest" was taken for no changes.
 - **Fix.** A missing chain makes the list incomplete, which takes `--partial`. All that its feed still has is then listed.
-- **Test.** `TestAPartialBackupHidesNoTransfer` in `internal/backup`.
+- **Test.** `TestAPartialBackupHidesNoTransfer` in `internal/tools/backup`.
 - **Cost.** None.

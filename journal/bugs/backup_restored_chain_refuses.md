@@ -7,4 +7,4 @@ No script. **Fixed.**
 - **Cause.** The head answers a step when it commits (W4). A member opens only when it has applied the last step, and the tail may tell it of the commit later than the head.
 - **Fix.** While the newest step in a member's log ends the restore, reads and writes wait for it to be applied, up to their usual deadline.
   The command could have asked every member instead, but a chain is also opened by a head that restores a tag, and by another chain's restore.
-- **Test.** `TestNoMemberRefusesOnceARestoreHasEnded` in `internal/chain`, which showed both the head's refusal and a member's.
+- **Test.** `TestNoMemberRefusesOnceARestoreHasEnded` in `internal/protocol/chain`, which showed both the head's refusal and a member's.

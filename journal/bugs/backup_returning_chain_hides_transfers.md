@@ -7,5 +7,5 @@ Scripts: `backup_returning_chain_hides_transfers`. **Fixed.**
 - **Cause.** Another lost chain was taken to have only what the archive has, which is false if its disks return.
 - **Fix.** A warning was not enough. Disks that are gone and disks that are not mounted look the same, so the restored chain is filled but stays sealed, and notes whom it waits for. The restore of the last of those opens it.
   If their disks return instead, the same command reads their feeds, and opens it. `--partial`, which accepts an incomplete list, still opens it at once.
-- **Test.** `TestARestoredChainWaitsForOneThatMayComeBack` and `TestRestoreTwoLostChains` in `internal/backup`.
+- **Test.** `TestARestoredChainWaitsForOneThatMayComeBack` and `TestRestoreTwoLostChains` in `internal/tools/backup`.
 - **Cost.** Of several lost chains, none serves before the restore of the last. With earlier nodes, each waiting one needs a second run.

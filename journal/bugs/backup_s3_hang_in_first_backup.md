@@ -6,5 +6,5 @@ Scripts: `backup_s3_hang_in_first_backup`. **Fixed.**
 - **How it showed.** `picket archive` kept running with no backup, and no alert fired.
 - **Cause.** That backup opens the storage anew, and so had no deadline.
 - **Fix.** It has [that of any backup](backup_s3_hang_stalls_restore.md), five minutes. The script waits only 100 s, and so still fails. Given 340 s it held, after 306.
-- **Test.** `TestNoCommandWaitsForASilentS3ForEver` in `internal/backup`.
+- **Test.** `TestNoCommandWaitsForASilentS3ForEver` in `internal/tools/backup`.
 - **Cost.** None beyond that fix's.

@@ -6,5 +6,5 @@ Scripts: `backup_s3_hang_over_http2`. **Fixed.**
 - **How it showed.** As [before](backup_s3_hang_stops_recent.md), at an `https://` endpoint that offers HTTP/2.
 - **Cause.** Silence is timed on the connection. All requests shared one, and the cuts kept it busy.
 - **Fix.** The commands speak only HTTP/1.1 to S3.
-- **Test.** `TestNoRequestsToS3ShareAConnection` in `internal/backup`.
+- **Test.** `TestNoRequestsToS3ShareAConnection` in `internal/tools/backup`.
 - **Cost.** A connection for each request that is under way.

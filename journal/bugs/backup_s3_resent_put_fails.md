@@ -6,5 +6,5 @@ Scripts: `backup_s3_resent_put_fails`. **Fixed.**
 - **How it showed.** The server stored a snapshot and its answer was lost. The second try was refused, since the file existed.
 - **Cause.** Snapshots are now written only if they are new.
 - **Fix.** After a failed upload the object is read back, and counts as written if it has just the bytes that were sent.
-- **Test.** `TestS3sClientMaySendAFileTwice` in `internal/backup`.
+- **Test.** `TestS3sClientMaySendAFileTwice` in `internal/tools/backup`.
 - **Cost.** None.

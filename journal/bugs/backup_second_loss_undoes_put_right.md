@@ -7,5 +7,5 @@ Scripts: `backup_second_loss_undoes_put_right`. **Fixed.**
   So it went with a transfer that `--erase` had ended, and that the operator had paid on the other chain.
 - **Cause.** A restore listed again only those of which it undid the other half, and an ended one was not in the list that the first had left.
 - **Fix.** It lists again each one that has a half on its chain, ended ones too.
-- **Test.** `TestASecondLostChainListsWhatWasPutRightOnIt` and `TestATransferThatAnErasureEndedIsListedByItsOtherChain` in `internal/backup`.
+- **Test.** `TestASecondLostChainListsWhatWasPutRightOnIt` and `TestATransferThatAnErasureEndedIsListedByItsOtherChain` in `internal/tools/backup`.
 - **Cost.** Picket cannot tell which TXN put a transfer right, so the line also comes for one that needs nothing more.

@@ -8,5 +8,5 @@ No script. **Fixed.** The faults were in the tests.
   Three more were found by reading. A test that waited for an hourly archive's first cut waited for ever if that cut came before the wait began, or was missed.
   And the rounds in which the test made a gap could all be ones that the cut had covered.
 - **Fix.** Each try has a new location. `startRounds` counts from the archive's start, and starts another after a missed cut. The gap is made in rounds that came after the cut.
-- **Test.** `TestKillsAndDamage`, and the others that use `startRounds`, in `internal/backup`. No check was taken out.
+- **Test.** `TestKillsAndDamage`, and the others that use `startRounds`, in `internal/tools/backup`. No check was taken out.
 - **Cost.** None.

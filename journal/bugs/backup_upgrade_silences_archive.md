@@ -6,5 +6,5 @@ Scripts: `backup_upgrade_silences_archive`. **Fixed.**
 - **How it showed.** It stayed up, stored nothing more, and did not say why.
 - **Cause.** Nodes refused every caller that did not know the cluster's format, though format 7 changes nothing that a command reads or sends.
 - **Fix.** A command need only know `format.Backups`, which is 6. The steps for a new release name the archive.
-- **Test.** `TestAnArchiveGoesOnThroughAnUpgrade` in `internal/peer`.
+- **Test.** `TestAnArchiveGoesOnThroughAnUpgrade` in `internal/net/peer`.
 - **Cost.** Whoever changes the rows or their stream must raise `format.Backups`.

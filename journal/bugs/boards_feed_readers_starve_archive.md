@@ -9,7 +9,7 @@ Scripts: `boards_feed_readers_starve_archive`. **Fixed.**
   with --every=2s. For 30 s, 32 connections (as many as one Follow has pages open) read an earlier part of the feed again, which
   has saves of 500 KB. Expected: a cut every 2 s. What comes: one or two cuts in all, since the archive's reads queue behind the
   readers'. --control has no readers.
-- **Cause.** `appliedEntries` (internal/backup/changes.go) goes through `applied.Entries` (internal/store/history.go),
+- **Cause.** `appliedEntries` (internal/tools/backup/changes.go) goes through `applied.Entries` (internal/store/history.go),
   so each block of 64 KiB queues behind all readers, within their 48 MiB a second.
 - **Fix.** A backup reads the feed directly, with `AppliedEntries`. What it sends is still held to `--copy-rate`.
 - **Test.** `TestABackupDoesNotQueueBehindTheFeedsReaders` in `internal/store`.

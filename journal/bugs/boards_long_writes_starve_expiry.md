@@ -9,10 +9,10 @@ Scripts: `boards_long_writes_starve_expiry`. **Fixed.**
   a board of 80,000 members. No fault is made, and no request fails. Expected: each key goes at its deadline, or at worst one long
   write later. What comes: one batch of at most 128 keys goes for every two long writes, so the backlog grows for as long as they
   go on. --control rebuilds no board.
-- **Cause.** By reading: `doDuties` (internal/chain/duty.go) runs only between two long writes, and `expiry.Execute`
-  (internal/duty/expiry.go) needs two calls for a batch: one starts the fetch, and the next deletes at most 128 keys.
+- **Cause.** By reading: `doDuties` (internal/protocol/chain/duty.go) runs only between two long writes, and `expiry.Execute`
+  (internal/protocol/duty/expiry.go) needs two calls for a batch: one starts the fetch, and the next deletes at most 128 keys.
 - **Fix.** After a long write of over 25 ms, the head holds further writes while a duty is behind (`dutiesCatchUp`). It holds them no longer than
   that write took, and at most a quarter of a request's patience. That is time for some thousands of keys, so a chain on which more than
   that run out during each long write still falls behind.
-- **Test.** `TestExpiryCatchesUpBetweenTwoLongWrites`, in internal/chain.
+- **Test.** `TestExpiryCatchesUpBetweenTwoLongWrites`, in internal/protocol/chain.
 - **Cost.** While keys are due, the writes behind a long one wait up to 325 ms more in one region.

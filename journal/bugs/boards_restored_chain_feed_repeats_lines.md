@@ -6,5 +6,5 @@ Scripts: `boards_restored_chain_feed_repeats_lines`. **Fixed.**
 - **How it showed.** A ledger had 292 lines, and the feed 313 `XADD`s, whose IDs stepped back.
 - **Cause.** A round of recent changes may begin before the cut, and the restore replayed all of it.
 - **Fix.** `span.startAt` drops the entries that the cut has. Stored rounds have no position for each entry, and leave out markers, so it counts back from the round's end. If the view changed more than once between the cut and that end, an entry for each further change is still repeated.
-- **Test.** `TestATrailTakesNoEntryTwice` in `internal/backup`.
+- **Test.** `TestATrailTakesNoEntryTwice` in `internal/tools/backup`.
 - **Cost.** None.

@@ -20,4 +20,4 @@ Scripts: `callers_k19_scan_tour_short`. **Fixed.**
   So for at least an hour, such a node's `SCAN` and `KEYS` cover the whole cluster.
 - **What is left.** The limits of an hour and of ten minutes. [Some wiped nodes are not told](tide_tour_misses_replaced_master.md).
 - **Test.** `TestAStandInCoversItsChainAfterARestart` and `TestAMasterScansWhatAClientMayTakeItToHead` in `internal/server`, and
-  `TestAfterARebuildAnyNodeMayHaveBeenAHead` in `internal/plan`. `TestANodeThatHasLostItsFolderScansEveryChainAndANewOneNone` in `test`.
+  `TestAfterARebuildAnyNodeMayHaveBeenAHead` in `internal/protocol/plan`. `TestANodeThatHasLostItsFolderScansEveryChainAndANewOneNone` in `test`.

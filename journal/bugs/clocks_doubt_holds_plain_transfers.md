@@ -9,5 +9,5 @@
 - **What was left.** A transfer still waited if it set a lifetime or saw such a deadline, or any deadline where no earlier time is known, as on a sole survivor that has restarted. 64 of those hold up the rest. Their goods are safe.
   To refuse or to run them could be a wrong answer. Letting them leave the window was not tried: it is what bounds the deliveries under way.
 - **Second fix.** Such a delivery now waits as one does for held goods: 15 s, or half a second if others are queued behind it. The away chain then refuses it, with that reason, and it is refunded (T3).
-- **Test.** The story "a deadline that neither of the two times has reached" in `internal/chain/testdata/expiry`, and `internal/command/testdata/scenarios/doubt`.
+- **Test.** The story "a deadline that neither of the two times has reached" in `internal/protocol/chain/testdata/expiry`, and `internal/command/testdata/scenarios/doubt`.
 - **Cost.** A transfer that would have gone through after the doubt has to be sent again, with a new ID.

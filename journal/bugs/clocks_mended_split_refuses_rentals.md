@@ -9,4 +9,4 @@
   Let the two clocks that are ahead be the right ones. They and the others were two days behind when the mates started, were set right, and are now set back again. Every member sees just what it sees in the script.
   There the restarted member has guessed right, and only its doubt keeps deadlines from being set two days too soon. So the refusal stays.
 - **Fix.** With [one clock for each node](../time-of-day.md), a member that starts takes the time that its peers trust, and never guesses. In the mirrored case above the mates' time is wrong from their start, which is an assumption.
-- **Test.** The story "a member that restarts amid two clocks against two takes its mates' time" in `internal/chain/testdata/expiry`.
+- **Test.** The story "a member that restarts amid two clocks against two takes its mates' time" in `internal/protocol/chain/testdata/expiry`.

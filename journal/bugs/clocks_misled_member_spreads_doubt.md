@@ -8,6 +8,6 @@ Script: `clocks_misled_member_spreads_doubt`. **Fixed.** No release had it.
   A return to the time that a mate trusts counted as no jump, which was meant for newcomers, but held for everyone.
 - **Fix.** Such a return is doubted for as long as the member's own time had held before the mate objected. For a newcomer that is not at all.
   And a time that was only a guess in a split is kept for two leases at most, once a fifth clock decides for the earlier time. In those, mates that know better can say so. The first version [went further, and lost data](clocks_guess_dropped_for_a_jump.md).
-- **Test.** The three stories of `internal/chain/testdata/expiry` from "a member restarts amid two clocks against two" on. The first two fail without the fix. None shows the need for the two leases.
+- **Test.** The three stories of `internal/protocol/chain/testdata/expiry` from "a member restarts amid two clocks against two" on. The first two fail without the fix. None shows the need for the two leases.
 - **Cost.** The chain holds back for those two leases. If the guess is outvoted in any other way, it holds back as after any jump, for up to an hour.
 - **Since then.** Each node has [one clock](../time-of-day.md), in place of the replicas' own. Its rules are E1's, and the same stories run on it.

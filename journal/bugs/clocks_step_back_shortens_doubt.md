@@ -6,6 +6,6 @@ Script: `clocks_step_back_shortens_doubt`. **Fixed.** No release doubted a jump 
 - **How it showed.** All clocks were set 25 s back, and 27 s later two days ahead for 10 s. That was doubted for 2 s, and all 100 rentals were deleted.
 - **Cause.** A time counted as having held from when it was believed, and not from when the clocks jumped to it. Likewise, a second jump during a doubt got only what was left of the first one's.
 - **Fix.** It counts from the jump, and each further jump starts the doubt anew.
-- **Test.** The two stories of `internal/chain/testdata/expiry` from "a jump that was believed has held since it happened" on.
+- **Test.** The two stories of `internal/protocol/chain/testdata/expiry` from "a jump that was believed has held since it happened" on.
 - **Cost.** Clocks that keep jumping between new times keep a chain in doubt.
 - **Since then.** Each node has [one clock](../time-of-day.md), in place of the replicas' own. Its rules are E1's, and the same stories run on it.

@@ -8,6 +8,6 @@ Script: `clocks_step_back_together`. **Fixed.**
 - **Fix.** A jump back is doubted by the same rule, and passed on to new members in the same way. Meanwhile a write with a lifetime gets `TRYAGAIN` (E1). The same run then sold none in those seconds, and lost none.
   Counting from the old time would refuse nothing, but if the jump is a correction, it would go on selling rentals that are too long by all of it.
   A member that has come during a doubt takes the clocks' return for no jump.
-- **Test.** The stories of `internal/chain/testdata/expiry` from "all clocks jump back for a while" on.
+- **Test.** The stories of `internal/protocol/chain/testdata/expiry` from "all clocks jump back for a while" on.
 - **Cost.** After a jump back that was right, such writes get `TRYAGAIN` for as long as the jump was, or the old time had held, and for an hour at most. With `replicas` 1, one clock is enough for that.
 - **Since then.** Each node has [one clock](../time-of-day.md), in place of the replicas' own. Its rules are E1's, and the same stories run on it.

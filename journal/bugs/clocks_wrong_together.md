@@ -27,6 +27,6 @@ Script: `clocks_wrong_together`. **Fixed for a running cluster. The rest is an a
 - **Left.** A start with wrong clocks, as shown above. A jump of under an hour is still believed after its wait, and so, piece by piece, is a creep of under a second each second,
   or one that outlasts the time for which the old clock had held. Asking the operator for each of those would close that. It was not built, since every correction of over 10 s by a time daemon
   would then stop expiry until somebody acts.
-- **Test.** `TestSmallStepsAheadAddUpToAJump` and `TestATimeDaemonsOccasionalStepsAreNoJump` in `internal/timeofday`. The stories with `jump` or `skew` in `internal/chain/testdata/expiry`, and `TestALongJumpAheadWaitsForTheOperator` in `test`. `test/known/clocks_wrong_together.py` shows what is left.
+- **Test.** `TestSmallStepsAheadAddUpToAJump` and `TestATimeDaemonsOccasionalStepsAreNoJump` in `internal/protocol/timeofday`. The stories with `jump` or `skew` in `internal/protocol/chain/testdata/expiry`, and `TestALongJumpAheadWaitsForTheOperator` in `test`. `test/known/clocks_wrong_together.py` shows what is left.
 - **Cost.** After a jump that was right, expiry is late by as much, and writes to keys that are due get TRYAGAIN meanwhile. An answer to an ask has two more fields, which earlier releases ignore.
   A daemon that slews ahead by over a minute at its top rate makes expiry [up to 10 s late](mirror_creep_ends_lock_early.md), with short doubts.

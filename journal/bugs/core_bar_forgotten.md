@@ -8,5 +8,5 @@ No script. **Partly fixed.** The rest is a [limit](../../docs/promises.md#limits
 - **Fix.** A bar carries the version of its map, and a witness has that on disk before it releases the bar. Any lease needs one of the half that did.
   What is left is a takeover that the managers released, of which most witnesses never heard. Once the managers have forgotten it, those witnesses and the three members hold just what they would
   had it never happened, and in that history they must serve. That is [the managers' fork](known_managers_forget_fork.md).
-- **Test.** `TestAWitnessKnowsTheMapOfABarBeforeItReleasesIt` in `internal/control`.
+- **Test.** `TestAWitnessKnowsTheMapOfABarBeforeItReleasesIt` in `internal/net/control`.
 - **Cost.** A takeover that needs witnesses waits for one more small file on their disks.

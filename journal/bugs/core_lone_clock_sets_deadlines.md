@@ -9,5 +9,5 @@ Script: `core_lone_clock_sets_deadlines`. **Fixed.**
 
   The first version allowed 10 s either way, where two leases are promised, and went by its own clock if nobody had spoken within a lease. On real processes, a sole survivor that was a day behind then lost all 20 rentals that it had sold, once two new nodes joined.
   It cannot tell that from a right clock, so it now sells none. An ask that was long on its way still hides as much of an error.
-- **Test.** The stories of `internal/chain/testdata/expiry` about a restart on one or two disks.
+- **Test.** The stories of `internal/protocol/chain/testdata/expiry` about a restart on one or two disks.
 - **Cost.** Such asks are 10 bytes longer, and an earlier release ignores that. A chain that restarts on one or two disks refuses lifetimes until it has heard another node. If the only other clock is wrong, or is that of an earlier release, it refuses them until that is set right or a third node comes.

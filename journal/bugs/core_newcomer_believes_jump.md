@@ -7,5 +7,5 @@ Script: `core_newcomer_believes_jump`. **Fixed.**
 - **Cause.** Each replica kept its own [doubt](clocks_wrong_together.md), and a new one had seen no jump.
 - **Fix.** An answer to an ask carries the time that is trusted, and how much longer the jump is doubted. Whoever hears it passes it on. A flag was tried first, and was lost once every member had been replaced.
   The doubt is in memory alone, so it is still lost if all of a chain's members start again at once.
-- **Test.** The stories with `jump` and `restart` in `internal/chain/testdata/expiry`.
+- **Test.** The stories with `jump` and `restart` in `internal/protocol/chain/testdata/expiry`.
 - **Cost.** Two more fields in that answer while there is a doubt. Earlier releases ignore them.

@@ -9,5 +9,5 @@ No script. **Fixed.**
 - **Fix.** The others follow, as with `min-replicas` 1. V2 needs one proven member for the data. The rest it needs for the leases, and for that any member of C3's view will do, since all earlier views have stopped.
   If a follower is too far behind and too few would be left, C3 runs again, and leaves out the logs that lack that view's marker.
   A chain that has only one or two disks left, or had removed the others long before the power went, still restarts short, and [checks its clock](core_lone_clock_sets_deadlines.md).
-- **Test.** The last four stories of `internal/plan/testdata/recovery`, and two mutants in the simulator.
+- **Test.** The last four stories of `internal/protocol/plan/testdata/recovery`, and two mutants in the simulator.
 - **Cost.** A chain whose best disk is cut off from all the others as it restarts serves no reads, where it served them from that disk. Followers on very old disks can cost a restart a second attempt.

@@ -9,6 +9,6 @@ No script, since it would have to slew the clock of the whole machine. **Partly 
 - **Fix.** Both count on `CLOCK_MONOTONIC_RAW` plus the time suspended. A node that finds its clock coarse takes no part in standstills.
   What is left is a hypervisor that stops all of a guest's clocks. A guest that was frozen for a minute between two instructions is then, bit for bit,
   one that was not frozen. Only a round trip for every read could tell, and that is what a lease is there to save.
-- **Test.** `TestTheClockIgnoresASlewAndCountsASuspend`, `TestQuickClockAllowsForASlew` and `TestACoarseClockIsNoticed` in `internal/leaseclock`, on made-up
-  readings, and the last story of standstills in `internal/chain/testdata`.
+- **Test.** `TestTheClockIgnoresASlewAndCountsASuspend`, `TestQuickClockAllowsForASlew` and `TestACoarseClockIsNoticed` in `internal/sys/leaseclock`, on made-up
+  readings, and the last story of standstills in `internal/protocol/chain/testdata`.
 - **Cost.** Each reading of the clock also calls `time.Now`. A hot key's reads are slower on a coarse clock.

@@ -9,5 +9,5 @@ Scripts: `core_unreported_node_unreachable`. **Fixed.**
 - **What that left.** A node of `24e875b` or earlier may take any caller, and [may be the original of a copy](identity_clone_dials_older_original.md). It stays out of reach until it reaches a manager.
 - **Since.** [No such node can be in a cluster any more](../old-formats.md). It is refused, with the step to take, which `TestAnOlderClusterIsToldTheStepToTake` in `test` shows.
   The script rolled from `283f004`, and is gone with that way of upgrading.
-- **Test.** `TestANodeThatNoManagerHearsIsDialledAndBelieved` in `internal/control`, and `TestOnlyACallerWithOurManagersIsBelieved` in `internal/peer`.
+- **Test.** `TestANodeThatNoManagerHearsIsDialledAndBelieved` in `internal/net/control`, and `TestOnlyACallerWithOurManagersIsBelieved` in `internal/net/peer`.
 - **Cost.** Until such a node calls, the restarted one forwards for the chains that it heads, but does not list them in `CLUSTER SLOTS`.

@@ -7,5 +7,5 @@ Scripts: `crate_expiry_stops_follow_at_failover`. **Fixed.**
 - **Cause.** The old master's own `DEL` for each expiry raises its offset past the point at which the replica left. `saveReached` saved that offset at the next compare, so `partedAt > then.Offset` failed. Before, only `confirm` saved it, and that fails on seeing two masters.
 - **Runs.** Broken in 3 of 3. The control held. It held on `1a867547^` (2 of 2) and on `07516e4a`, so **that fix caused it**.
 - **Fix.** A read saves the offset only if it brings more than deadlines account for. An heir repeats an expiry by itself.
-- **Test.** `TestAnHeirMayLackAnExpiry` in `internal/importer`.
+- **Test.** `TestAnHeirMayLackAnExpiry` in `internal/tools/importer`.
 - **Cost.** None. The look before each verdict still saves the offset, so a replica that was cut off may be refused for lacking only expiries.

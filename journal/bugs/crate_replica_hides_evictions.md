@@ -7,5 +7,5 @@ Scripts: `crate_replica_hides_evictions`. **Fixed.**
 - **Cause.** A replica gets each eviction as a `DEL`, and its own `evicted_keys` stays 0. `1a867547` stopped counting a read-only replica's writes, and `awaitMaster` took only the master's write commands, of which an eviction is none.
 - **Runs.** Broken in 2 of 2. The control held. `1a867547^` exits with 1, so **that fix caused it**. `07516e4a` has it too.
 - **Fix.** A replica's lineage ends with its master, which is then held to the same checks: at the end of a run, and at the start of the next.
-- **Test.** `TestAReplicaHidesNoEvictionOfItsMaster` in `internal/importer`.
+- **Test.** `TestAReplicaHidesNoEvictionOfItsMaster` in `internal/tools/importer`.
 - **Cost.** None.

@@ -7,5 +7,5 @@ Scripts: `crate_slow_listing_never_prunes`. **Fixed.**
 - **Cause.** `forget` listed the whole folder before its first deletion, under the deadline of `prune`, and dropped the error. The folder then only grows, so a listing that is slow because of its size never recovers.
 - **Runs.** Broken in 2 of 2. The control held. `07516e4a` held, so **that fix caused it**.
 - **Fix.** The archive lists the rounds once, as it starts, and then keeps the numbers of those that it has not deleted.
-- **Test.** `TestPruningNeedsNoListing` in `internal/backup`.
+- **Test.** `TestPruningNeedsNoListing` in `internal/tools/backup`.
 - **Cost.** Eight bytes of memory for each round that is left.

@@ -7,5 +7,5 @@ Scripts: `crate_waiting_archive_spoils_successor`. **Fixed.**
 - **Cause.** `expectLastCut` and `expectBackup` asked only whether a file of that *name* exists.
 - **Runs.** Broken in 2 of 2. The control held. `07516e4a` spoils it too. One process at a time gives a milder form, seen once: restarted while its disk is unmounted, it begins a new archive beneath the mount point. When the disk returns, its rounds go into the old archive, which fails `--check` until a restart adds a cut.
 - **Fix.** Before each cut and each round, the manifest must be the one that the command began with. Before a cut, so must the last cut be its own. With another backup there it exits, and with no manifest it stores nothing.
-- **Test.** `TestAnArchiveAddsNothingToAnotherInItsPlace` in `internal/backup`.
+- **Test.** `TestAnArchiveAddsNothingToAnotherInItsPlace` in `internal/tools/backup`.
 - **Cost.** Each round that has changes reads the manifest, and each cut the last cut too. An archive that starts while its disk is unmounted still begins anew beneath the mount point, and now exits when the disk returns.

@@ -6,5 +6,5 @@ Scripts: none. **Fixed.**
 - **How it showed.** The check of an emptied cut hung, and warned that the storage's answers keep breaking.
 - **Cause.** S3's client reports a wrong checksum after the last byte, and that passed for a broken answer.
 - **Fix.** A download that has all its bytes has ended, and the file's own checksum judges it.
-- **Test.** `TestKillsAndDamage` in `internal/backup`.
+- **Test.** `TestKillsAndDamage` in `internal/tools/backup`.
 - **Cost.** None.

@@ -8,5 +8,5 @@ Script: `disk_lost_last_entry_stops_chain`. **Fixed.**
 - **Cause.** An entry was given up only if it was of the newest view and every other log was whole. Any damaged log that ended in a gap counted as another history. And the managers did not learn that a node with a damaged log had restarted.
   The same code could cut committed entries, after one lost marker.
 - **Fix.** [One pure package](../lineage.md) bounds what can have committed. A damaged log reports what it knows to have committed, and only that halts a chain.
-- **Test.** `TestALostWriteInFlightStopsNoChain` and `TestNodesThatWereDeclaredLostHaltNoChainForAWriteInFlight` in `test`, `mendlog_test.go` in `internal/store`, the model in `internal/lineage`, and the simulator's story of damaged logs.
+- **Test.** `TestALostWriteInFlightStopsNoChain` and `TestNodesThatWereDeclaredLostHaltNoChainForAWriteInFlight` in `test`, `mendlog_test.go` in `internal/store`, the model in `internal/protocol/lineage`, and the simulator's story of damaged logs.
 - **Cost.** Status names a file in `aside/` for a write in flight that damage has taken.

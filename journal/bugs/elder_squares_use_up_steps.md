@@ -7,5 +7,5 @@ Scripts: `elder_squares_use_up_steps`. **Fixed.**
 - **Cause.** Every power had become a call of about 13 steps.
 - **Fix.** `^2` and `^0.5` stay with the interpreter, which is exact for them. Whole exponents up to 64 are multiplied out, since
   the same tester saw `7^19` round the other way than in Valkey.
-- **Test.** `TestASquareCostsWhatAProductDoes` in `internal/script`.
+- **Test.** `TestASquareCostsWhatAProductDoes` in `internal/command/script`.
 - **Cost.** None.

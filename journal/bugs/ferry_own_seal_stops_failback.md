@@ -8,5 +8,5 @@ Scripts: `ferry_own_seal_stops_failback`. **Fixed.**
 - **Cause.** Before Redis 7, `evictionsIn` always puts the seal in `Since`. `history.continues` measures another process against the empty `Since`, so the seal from its first time as a master passes for a reset.
 - **Runs.** Broken in 2 of 2. The control held. It held on `93cff49b^` and on `07516e4a`, so **that fix caused it**. The script needs Redis 6.2 as `REDIS_6_SERVER`, such as conda-forge's `redis-server=6`.
 - **Fix.** As for [a failed `SCAN`](ferry_failed_scan_stops_follow.md): a seal that has not fallen shows no reset.
-- **Test.** `TestOnlyACountThatFallsShowsAReset` in `internal/importer`, which needs no Redis 6.
+- **Test.** `TestOnlyACountThatFallsShowsAReset` in `internal/tools/importer`, which needs no Redis 6.
 - **Cost.** None. Before Redis 7, an heir's reset from before the import saw it leaves no trace, as it did before.

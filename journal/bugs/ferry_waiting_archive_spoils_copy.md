@@ -8,5 +8,5 @@ Scripts: `ferry_waiting_archive_spoils_copy`. **Fixed.**
 - **Cause.** A copy has the same manifest, which is all that `addRound` checks. Only `addCut` asks for the last cut. So the first command stores and counts rounds under its own, higher numbers.
 - **Runs.** Broken in 2 of 2. The control held. `07516e4a` does worse, and spoils the cuts, so the fix was incomplete.
 - **Fix.** A round has the same check as a cut: the manifest and the last cut must both be the command's own. While either is missing, it stores no changes either.
-- **Test.** `TestAnArchiveAddsNothingToAnEarlierCopyOfItself` in `internal/backup`.
+- **Test.** `TestAnArchiveAddsNothingToAnEarlierCopyOfItself` in `internal/tools/backup`.
 - **Cost.** Each round that has changes also reads the last cut. An archive that waits for that for longer than the feeds last cannot go on.

@@ -12,7 +12,7 @@ Scripts: `hasp_move_met_in_read_is_forgotten`. **Fixed.**
   And if a replaced master cannot answer for itself, the nodes that are not excused must be the very processes that the last look saw. Each look records those, and then checks that the masters are still unchanged.
   The first fix alone makes the script hold. The second covers a move that nothing met.
 - **Rejected,** by reasoning. An error of its own, as first planned, leaves the four other ways. To refuse every heir of a dead master would end the whole class, but each crash in Redis under writes would then need `--same-source`.
-- **Test.** `TestASignOfLossIsOnDiskAsSoonAsItIsMet`, `TestAFailoverIsNoSignOfLossAndHidesNone`, `TestAPlainImportRecordsAMoveThatItMeets` and `TestOnlyTheSameSpareVouchesForADeadMaster` in `internal/importer`.
+- **Test.** `TestASignOfLossIsOnDiskAsSoonAsItIsMet`, `TestAFailoverIsNoSignOfLossAndHidesNone`, `TestAPlainImportRecordsAMoveThatItMeets` and `TestOnlyTheSameSpareVouchesForADeadMaster` in `internal/tools/importer`.
 - **Cost.** If a master dies, and since the last look a node has joined, or a master with no slots has restarted or left, the keys must be proved. Each look at a cluster has one more round trip to each master, and asks each master with no slots; a silent one delays it by up to 0.6 s.
   A follower under writes went through six planned failovers, a new master and two kills with no refusal, once on Redis 7.0 and once on Valkey 9.1.
 - **What is left.** A giver that dies before any read or look has met its move, if the receiver is never in the cluster at a look, or was a replica or had failed at the last one, and has since restarted or is silent.

@@ -13,6 +13,6 @@ Scripts: `identity_clone_client_hits_original`. **Fixed as far as it can be.** T
 - **Left.** Take two histories. In one, the managers and n1 restart, while n2 runs on and is cut off from the managers. In the other they are copies, and n2 is the original's, cut off from its own.
   Every process holds and hears the same in both. In the first, n2 must let n1 in, or whole chains stop serving after an ordinary restart. In the second, the copy then reaches the original.
 - **Test.** `TestManagersThatStartAtTheirOldAddressesListOnlyNodesThatReport`, `TestACopyOfAClusterNamesNoneOfTheOriginalsProcesses` and `TestNodesKeepTheirAddressesWhenAllManagersMove` in `internal/manager`;
-  `TestANodeWithALeaderRefusesACopyWhoseManagersHaveTheSameAddresses` in `internal/peer`; `TestAWitnessTakesNotesOnlyFromItsOwnManagers` in `internal/control`; `TestClientsAreSentToNoNodeWhoseAddressIsLeftOut` in `internal/server`.
+  `TestANodeWithALeaderRefusesACopyWhoseManagersHaveTheSameAddresses` in `internal/net/peer`; `TestAWitnessTakesNotesOnlyFromItsOwnManagers` in `internal/net/control`; `TestClientsAreSentToNoNodeWhoseAddressIsLeftOut` in `internal/server`.
   The script, in `test/known`, shows what is left. Its first form, in which the original hears its managers, is now its control.
 - **Cost.** After all managers have restarted, a node that starts with them lists itself in `CLUSTER SLOTS` in place of a chain's head until that has reached some manager ([scan.md](../scan.md#independent-testing)). In the case that is left, a cluster client's requests for that chain are thus forwarded, as a plain client's are. Managers send their doubts only to nodes that have some, and less often the more nodes there are. `manager.json` and two messages have new fields, which earlier releases pass over.

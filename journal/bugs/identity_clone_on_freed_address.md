@@ -6,5 +6,5 @@ Scripts: `identity_clone_on_freed_address`. **Fixed.**
 - **How it showed.** It had the copy's nodes under the same names, and told the original's that theirs were taken.
 - **Cause.** That word was final from any one manager.
 - **Fix.** It takes most of the node's `--managers`. A node that has a leader also parts from a manager that has none of the other managers' addresses.
-- **Test.** `TestACopyOfAManagerNeitherStopsNorLeadsANode` in `internal/control`.
+- **Test.** `TestACopyOfAManagerNeitherStopsNorLeadsANode` in `internal/net/control`.
 - **Cost.** While most managers are down, a second node of one name is refused but does not exit. A node with no leader cannot tell such a copy from a rebuilt manager.

@@ -9,5 +9,5 @@ No script. **Fixed.**
 - **Fix.** `scratch.Temporary` encrypts each file with AES-CTR, under a random key that is only in memory. Two other ways were weighed,
   and not built. A sweep at the next export leaves the data until then, and there may be no next. Unlinked files would also free the
   space, but Pebble reopens its tables by name, so each would hold a descriptor for the whole run.
-- **Test.** `TestATemporaryTablesFilesShowNoKeyOrValue` in `internal/scratch`. Without the fix the files showed 900 rows of 900.
+- **Test.** `TestATemporaryTablesFilesShowNoKeyOrValue` in `internal/tools/scratch`. Without the fix the files showed 900 rows of 900.
 - **Cost.** One pass of AES over each read and write of those files, which was not timed. What a kill leaves still takes up room.

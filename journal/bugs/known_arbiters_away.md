@@ -16,5 +16,5 @@ Script: `known_arbiters_away`. **Partly fixed.** The rest is a [limit](../../doc
   two of them members, reads got `UNAVAILABLE`, where today they go on. The two are the sides of one partition, so no rule serves both.
   Letting a lease with no manager lack just one mate would spare `drill takeover`, by reasoning, but not that mirror image, which is the loss of one zone with the managers.
   `TestL5AZoneOfWitnessesMayGoWithEveryManager` passed all along, since it skips an `Alone` of 0.
-- **Test.** The last stories of `internal/plan/testdata/takeover` and of `internal/chain/testdata/arbiters`, `TestL5AZoneOfWitnessesMayGoWithEveryManager` and `TestAChainThatWaitsForNodesNamesTheCommandThatEndsIt`. `test/known/known_arbiters_away.py` shows what is left.
+- **Test.** The last stories of `internal/protocol/plan/testdata/takeover` and of `internal/protocol/chain/testdata/arbiters`, `TestL5AZoneOfWitnessesMayGoWithEveryManager` and `TestAChainThatWaitsForNodesNamesTheCommandThatEndsIt`. `test/known/known_arbiters_away.py` shows what is left.
 - **Cost.** Format 8. With more than ten witnesses, and no manager at all, a chain with silent members needs 7 of 11, 8 of 12 or 13, 9 of 14 or 10 of 15 witnesses to serve reads, where most were enough. That is outside promise 4, and ends with the outage, where the wait stopped writes too and needed an operator. Its nodes also ask the managers while a mate is silent; that load was not measured.

@@ -9,5 +9,5 @@ Script: `known_blackout_waits`. **A limit by default; the setting `restart-from=
   acknowledged too, and n1 to n4 come back on snapshots from just before it. A whole chain tells the managers nothing of its writes, and the time of day may be anything, so all that runs is the same in both.
   A chain that starts by itself in the first loses a purchase in the second, though n5 has it. Only an outside record of every write, or a bound on old disks, could tell them apart.
   Status names the node and `picket node lost`, which ends the wait.
-- **Test.** The script, in `test/known`, which is expected to fail. `TestAChainThatWaitsForNodesNamesTheCommandThatEndsIt` in `internal/plan`.
+- **Test.** The script, in `test/known`, which is expected to fail. `TestAChainThatWaitsForNodesNamesTheCommandThatEndsIt` in `internal/protocol/plan`.
 - **Cost.** None.

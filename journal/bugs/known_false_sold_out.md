@@ -21,5 +21,5 @@ Scripts: `known_false_sold_out`, `economy_claim_refused_in_failover`. **Fixed**,
 
   The length of the wait is a choice, and any leaves this case. The short one stays where the long one would have swaps that block each other end in INDOUBT,
   or let 64 claims hold up all other transfers between two whole chains because a third is failing.
-- **Test.** `TestSoldOutIsNotSaidOfAUnitThatMayComeBack` in `internal/command`; `TestAClaimThatAFailoverHasDelayedWaitsForARefund`, `TestAClaimOutwaitsAFailoverOfTheHoldersChain`, `TestSwapsThatBlockEachOtherEndSoonAndAlone` and `TestQueuedClaimsWaitForARefundTogether` in `internal/transfer`; `TestAUnitThatIsHeldIsNotCalledSoldOut` in `examples/shop`. `test/known/known_false_sold_out.py` shows what is left.
+- **Test.** `TestSoldOutIsNotSaidOfAUnitThatMayComeBack` in `internal/command`; `TestAClaimThatAFailoverHasDelayedWaitsForARefund`, `TestAClaimOutwaitsAFailoverOfTheHoldersChain`, `TestSwapsThatBlockEachOtherEndSoonAndAlone` and `TestQueuedClaimsWaitForARefundTogether` in `internal/node/courier`; `TestAUnitThatIsHeldIsNotCalledSoldOut` in `examples/shop`. `test/known/known_false_sold_out.py` shows what is left.
 - **Cost.** A delivery that meets held goods takes up to about 15 s longer, though its own two chains are whole. Its caller gets INDOUBT meanwhile, and its coins are away. From format 8 a delivery has one more word.

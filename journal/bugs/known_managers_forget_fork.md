@@ -12,7 +12,7 @@ Scripts: `known_managers_forget_fork`. **Partly fixed.** The rest is an assumpti
   A copy that is written over the folder counts too, unless there has been a reboot or a new mount since.
 - **Left.** Snapshots of devices, which the script now imitates, look like a reboot. Three members that have lost two mates and the managers are just what the managers find after a power cut amid a failover, where writes must resume.
   A log that is [written over in place](mirror_managers_put_back_in_place_fork.md), with the anchor untouched, also passes for current. So do two copies beside a true disk that missed the change, if half of the witnesses are cut off with them.
-- **Test.** `TestManagersOnRestoredFoldersLetNoLoneMemberTakeOver` in `test`, and `TestM11ALeaderVouchesOnceHalfOfTheWitnessesHaveReported` in `internal/plan`.
+- **Test.** `TestManagersOnRestoredFoldersLetNoLoneMemberTakeOver` in `test`, and `TestM11ALeaderVouchesOnceHalfOfTheWitnessesHaveReported` in `internal/protocol/plan`.
   `test/known/known_managers_forget_fork.py` shows what is left. `TestNeitherOfTwoHistoriesTakesWrites` in `test`, for the reads after the alarm.
 - **Cost.** If most managers reboot while most witnesses are dead, a chain that is down to one or two members waits for a witness, or for `picket node lost`.
   A container or a sandboxed service is mounted anew at each start, which counts as a reboot. See also `known_halted_chain_reads`.

@@ -23,6 +23,6 @@ Scripts: `known_returning_disk_cut`, `known_learner_ahead_erased`, and against t
   A disk that is mounted late after a power cut under load would do the same. A head that had been declared lost would have kept the bug as well. It was taken out.
 - **Tried: write the mark at once,** not after a second. That takes a second sync for each write of a quiet node, and the reply still overtakes it: the script showed the bug in two runs of six. It was taken out.
 - **Not built.** The reply could wait until every member has synced its mark. That would close the second, for a second round of syncs and messages in every write, and a new format.
-- **Test.** `TestC5AGapSaysThatNoTrueDiskBoundsIt` in `internal/plan`, and the story with `gap-from-copies` in `internal/chain/testdata/copies`.
-  `test/known/known_returning_disk_cut.py` shows what is left; `TestTheLastWriteOfAKilledNodeHaltsAChainThatLacksIt` in `test` is the part that is mended, on real processes. `TestC5AnIdleLogSaysHowFarItIsApplied` and `TestC5ALogThatIsClosedHasMarks` in `internal/store`. `TestC5EveryRestartLeavesAGap`, `TestC5TheGapOfANodeThatHasReturnedStays`, `TestC5AGapForAMissingDiskOutlastsRoutineOnes` and `TestC5TheGapsFollowTheHistoryThatIsChosen` in `internal/plan`, `TestC7AGapThatIsForgottenLeavesADoubt` there too, the fourth story and those that say `forget` of `internal/chain/testdata/copies`, and `TestEntriesThatAreSetAsideStayUntilAnOperatorRemovesThem` in `internal/store`. Two mutants in the simulator.
+- **Test.** `TestC5AGapSaysThatNoTrueDiskBoundsIt` in `internal/protocol/plan`, and the story with `gap-from-copies` in `internal/protocol/chain/testdata/copies`.
+  `test/known/known_returning_disk_cut.py` shows what is left; `TestTheLastWriteOfAKilledNodeHaltsAChainThatLacksIt` in `test` is the part that is mended, on real processes. `TestC5AnIdleLogSaysHowFarItIsApplied` and `TestC5ALogThatIsClosedHasMarks` in `internal/store`. `TestC5EveryRestartLeavesAGap`, `TestC5TheGapOfANodeThatHasReturnedStays`, `TestC5AGapForAMissingDiskOutlastsRoutineOnes` and `TestC5TheGapsFollowTheHistoryThatIsChosen` in `internal/protocol/plan`, `TestC7AGapThatIsForgottenLeavesADoubt` there too, the fourth story and those that say `forget` of `internal/protocol/chain/testdata/copies`, and `TestEntriesThatAreSetAsideStayUntilAnOperatorRemovesThem` in `internal/store`. Two mutants in the simulator.
 - **Cost.** After a restart from copies, [a write that was only in flight halts the chain too](mirror_late_copy_halts_sound_chain.md). A chain's record grows by about 60 bytes with each restart of all its members, up to 500 as a rule, and a node syncs them before it acts. With 32 routine gaps a restart of 1,200 chains took 7.6 s in place of 1.5, which is why there are eight. A write that really was in flight can be reported as set aside, and so can a harmless copy that is older than the forgotten gaps and the members' feeds. A node with no room for that keeps its copy, and does not rejoin that chain. Marks take 26 bytes for each chain in each second with writes, and at most one more sync after a burst. An idle node writes none.

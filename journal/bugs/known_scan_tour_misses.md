@@ -9,5 +9,5 @@ Script: `known_scan_tour_misses`. **Fixed.**
   If it began after, "B must answer as usual". That second half is false: `SCAN` may repeat keys, so B can return the chain in both histories.
   What the argument does prove is that B can never know when the last old tour is over.
 - **Fix.** The map keeps each chain's former heads, and they go on covering it. [scan.md](../scan.md) has the design, and when they may forget.
-- **Test.** `TestATourOfTheMastersMissesNoKeyWhileHeadsMove` in `test`, `TestFormerHeadsOutlastEveryTour` in `internal/plan`, and `TestAMasterScansWhatAClientMayTakeItToHead` in `internal/server`.
+- **Test.** `TestATourOfTheMastersMissesNoKeyWhileHeadsMove` in `test`, `TestFormerHeadsOutlastEveryTour` in `internal/protocol/plan`, and `TestAMasterScansWhatAClientMayTakeItToHead` in `internal/server`.
 - **Cost.** After a head has moved, `SCAN` and `KEYS` return its chain's keys from two masters.

@@ -21,6 +21,6 @@ Scripts: `known_twins_fork`. **Partly fixed.** The rest is an assumption in docs
   The script's copies then took no write in 40 s. And where one or two members have stayed put, the first processes of the rest could hold leases by L5, so the restart now bars the arbiters first.
 - **Left.** An exact copy of a device, with the same machine ID and `--machine`, which the script now stages: the two histories above hold for it. Also copies with the same `--machine` that advertise
   the same address, or name all managers otherwise. By the code, and not shown: first processes that hold leases by a raised `min-replicas`, while one member has stayed put.
-- **Test.** `TestI9CopiesAtOtherAddressesWaitForConsent` and `TestI9BarsTheArbitersIfMostMembersMayRunTwice` in `internal/plan`, and `TestACopiedFolderCountsAsRestoredUntilItHasRejoined` in `internal/node`.
-  `TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent` and `TestI9HoldsForARestartFromMostDisks` in `internal/plan`, and `TestAChainThatMayRunTwiceWaitsForTheOperator` and `TestAClusterThatWasShutDownStartsOnNewMachinesByItself` in `test`. The script, in `test/known`, shows what is left.
+- **Test.** `TestI9CopiesAtOtherAddressesWaitForConsent` and `TestI9BarsTheArbitersIfMostMembersMayRunTwice` in `internal/protocol/plan`, and `TestACopiedFolderCountsAsRestoredUntilItHasRejoined` in `internal/node`.
+  `TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent` and `TestI9HoldsForARestartFromMostDisks` in `internal/protocol/plan`, and `TestAChainThatMayRunTwiceWaitsForTheOperator` and `TestAClusterThatWasShutDownStartsOnNewMachinesByItself` in `test`. The script, in `test/known`, shows what is left.
 - **Cost.** If all of a chain's nodes crash and their disks come back on other machines, or as copies at other addresses, it needs one command.

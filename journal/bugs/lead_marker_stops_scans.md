@@ -9,5 +9,5 @@ Scripts: none. **Fixed.**
 - **Fix.** While a mate is silent, a scan waits only for entries that have effects. Backups still wait, since they name positions. So did the feed, until [lead_marker_stops_feed](lead_marker_stops_feed.md).
   Status calls no chain whole until it has taken up new sizes, so that `picket status --wait` says when a node may go.
 - **Writes still wait,** for that node or for `picket node lost`, which status names. In one history the node is dead. In another it is cut off, and serves reads in the old view, whose lease needs no promise. The others hear the same in both.
-- **Test.** `TestAMarkerInDoubtHoldsUpOnlyReadsOfTheLog` in `internal/chain`, and `TestAChainIsNotWholeUntilItHasTheNewSizes` in `internal/plan`.
+- **Test.** `TestAMarkerInDoubtHoldsUpOnlyReadsOfTheLog` in `internal/protocol/chain`, and `TestAChainIsNotWholeUntilItHasTheNewSizes` in `internal/protocol/plan`.
 - **Cost.** None.

@@ -7,5 +7,5 @@ No script. **Fixed.**
 - **Cause.** A page that met damage was thrown away, and read again a minute later.
 - **Fix.** The walk passes over such a key, or over the rest of a slot whose keys cannot be listed. The state keeps the first such place, so that a new head knows of it too.
   At its end the walk goes back there, after a minute, and then after twice as long each time, up to a day.
-- **Test.** `TestARecountPassesOverWhatItCannotRead` in `internal/duty`.
+- **Test.** `TestARecountPassesOverWhatItCannotRead` in `internal/protocol/duty`.
 - **Cost.** While the damage lasts, the keys after it are read again at those times. Sound keys that follow a hole in its own slot wait for its mending.

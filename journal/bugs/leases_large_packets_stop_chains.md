@@ -8,5 +8,5 @@ Scripts: `leases_large_packets_stop_chains`. **Fixed.**
 - **Fix.** A member whose chain has committed nothing for half a lease sends its mates a probe of 10 KiB, the way that entries go. A mate that answers asks but no probe for 3 s counts as silent, and cannot rejoin, until one passes
   (M10, [why](../useful-answers.md)). Its head then reports that it takes no writes, so status says so too. The script's longest gap in writes was 5.8 s.
   It takes format 9. Nodes of `07516e4a` answer probes, but send none.
-- **Test.** `TestAMateThatNoEntryReachesIsSilent` in `internal/chain`, and the simulator's story of three regions. `TestAChainThatWaitsForADiskFindsNobodySilent` is the other side.
+- **Test.** `TestAMateThatNoEntryReachesIsSilent` in `internal/protocol/chain`, and the simulator's story of three regions. `TestAChainThatWaitsForADiskFindsNobodySilent` is the other side.
 - **Cost.** While a chain stands still, up to 80 KiB a lease from each member to each mate. A member that reads none of a mate's entries for 3 s is removed.

@@ -9,9 +9,9 @@ Scripts: `leases_second_power_cut_waits`. **Fixed.**
   the chains, and so before those views open a lease later, all are killed again. Four start. None of them was ever removed from a
   chain. Expected: reads and writes after about four seconds (as in --control, where the second cut comes 3 s later). Comes: C3
   made every member join anew, so none counts as constant for C8, and the chains wait for the fifth node for good.
-- **Cause.** `recover` (internal/plan/recover.go) has every member join anew. Until that view opens, `fromTheFirst` in
+- **Cause.** `recover` (internal/protocol/plan/recover.go) has every member join anew. Until that view opens, `fromTheFirst` in
   `constantOffers` (mostdisks.go) is false for them all, though each was in the opened view too. So no disk counts.
 - **Fix.** C8 counts a member from the first view of its stay, which C3 records for D4. Such a node was in every view since, so it has synced every acknowledged write.
   Stays are recorded from format 9 on. A member that is removed before the restart opens still does not count.
-- **Test.** `TestC8CountsTheMembersOfARestartThatNeverOpened` in `internal/plan`.
+- **Test.** `TestC8CountsTheMembersOfARestartThatNeverOpened` in `internal/protocol/plan`.
 - **Cost.** None.

@@ -7,7 +7,7 @@ Scripts: `ledger_returning_manager_waits_for_retired_witnesses`. **Open.**
   five nodes are replaced by the book: added, drained, stopped, declared lost and forgotten (--die: they crash, and spares take
   over). Well after that, a second manager and one node die, and the first manager comes back with its disk. --control stops that
   manager only after the replacements.
-- **Cause.** By reading: each manager moves its own panel (`stepPanel` in internal/notes/keeper.go), so an absent one's panel
+- **Cause.** By reading: each manager moves its own panel (`stepPanel` in internal/protocol/notes/keeper.go), so an absent one's panel
   stays n1 to n5, and `heardEnough` wants three of those. `Excuse` takes only a word given to that running process: that n1 and n2
   were declared lost is in m3's state, and never reaches m2. With those two excused, n3 and n5 would be most of the rest. For
   `--die` nobody was declared lost, so [the proof](known_majority_frozen.md) that no fix exists may hold. `picket node drain`,

@@ -10,5 +10,5 @@ Scripts: `maps_drained_machine_stops_lifetimes`. **Fixed.**
   That had stopped expiry since d0449e98. Since 9f485e29 it also refuses those writes.
 - **Runs.** `0675b329` failed 2 of 2, and the control held. `07516e4a` held, so this is new. `30b80fc0` took the writes, and reported that it expires nothing.
 - **Fix.** The map names the drained nodes too. A machine that has only drained or lost nodes votes while a view names it, and no longer.
-- **Test.** `TestADrainedMachineVotesOnlyWhileAViewNamesIt` in `internal/timeofday`.
+- **Test.** `TestADrainedMachineVotesOnlyWhileAViewNamesIt` in `internal/protocol/timeofday`.
 - **Cost.** One more field in the map, which older nodes ignore. Under a leader of the earlier release it is absent, and drained machines count.

@@ -12,5 +12,5 @@ Scripts: `maps_minority_jump_outlasts_outage`. **Partly fixed.**
   That covers an outage shorter than the jump. And while a minority's doubt lasts, `picket clock accept` now takes the old time, which it had refused, and that ends the memo too.
 - **What is left.** After a longer outage the nodes still wait for the operator. Disks and clocks are then just as if all five had jumped, two of them while off, and the outage had been short.
   Writing no memo, the obvious fix, would delete live rentals in that case. Keeping data comes first, so the script stays, with an outage of three hours and rentals of two.
-- **Test.** `TestAMinoritysJumpIsForgottenIfMostClocksAreShortOfIt` and `TestTheOperatorOverrulesOnlyAMinoritysJump` in `internal/timeofday`.
+- **Test.** `TestAMinoritysJumpIsForgottenIfMostClocksAreShortOfIt` and `TestTheOperatorOverrulesOnlyAMinoritysJump` in `internal/protocol/timeofday`.
 - **Cost.** One more field in `clock-jump.json`. The earlier release ignores it, and waits as it did.

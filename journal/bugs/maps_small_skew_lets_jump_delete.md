@@ -11,5 +11,5 @@ Scripts: `maps_small_skew_lets_jump_delete`. **Fixed.**
 - **Runs.** `0675b329` failed 2 of 2, and 1 of 1 with four machines. The control held. `07516e4a` held with both, so this is new.
   Four machines at 0, 0, 3 and 3 s held twice: they doubted the jump, probably since its first half pinned the median for a moment.
 - **Fix.** Such a node now has a belief, [with a spread](../clock-spread.md). The interval without a belief is gone, so nothing is deleted by a time that the rules for jumps have not passed.
-- **Test.** `TestClocksAFewSecondsApartSeeAJump` and its neighbours in `internal/timeofday`, each over 25 pairs of skews.
+- **Test.** `TestClocksAFewSecondsApartSeeAJump` and its neighbours in `internal/protocol/timeofday`, each over 25 pairs of skews.
 - **Cost.** Keys still go late by the skew, and status reports it.

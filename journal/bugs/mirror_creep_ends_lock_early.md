@@ -12,5 +12,5 @@ Scripts: `mirror_creep_ends_lock_early`. **Fixed.**
 - **Runs.** `323a0072` failed 2 of 2, and the control held. `07516e4a` held (8.1 s), so this is new.
 - **Fix.** A belief records how far it is held back, and the reading spans from the trusted time to the clocks'. Lifetimes count from the later, and keys are deleted by the earlier.
   The first version forgot that distance whenever the clocks did not pin their median down, as with two machines silent and a third stepping. Its test showed it. It now stands until a majority says otherwise.
-- **Test.** `TestLifetimesCountFromTheClocksWhileTheTrustedTimeIsHeldBack` in `internal/timeofday`, which failed before. The script and its control then held.
+- **Test.** `TestLifetimesCountFromTheClocksWhileTheTrustedTimeIsHeldBack` in `internal/protocol/timeofday`, which failed before. The script and its control then held.
 - **Cost.** For up to ten minutes after such a creep, expiry is up to 10 s late, and writes to keys that are due get TRYAGAIN.

@@ -11,5 +11,5 @@ Scripts: `mirror_one_empty_twin_forks`. **Fixed.**
 - **Runs.** `323a0072` failed 2 of 2, and the control held. `07516e4a` fails too.
 - **Fix.** A process that began on an empty folder says so for as long as it runs. At another address it counts as moved, like a copy. The last release ignores the field.
   Calling such a folder restored would have done too, but every new cluster's first gap might then have counted as one from copies.
-- **Test.** `TestI9AnEmptyFolderAtAnotherAddressHasNotStayedPut` in `internal/plan`, which failed before, and `TestCopiesAndAnEmptyFolderAtOtherAddressesWaitForTheOperator` in `test`. The script and its control then held.
+- **Test.** `TestI9AnEmptyFolderAtAnotherAddressHasNotStayedPut` in `internal/protocol/plan`, which failed before, and `TestCopiesAndAnEmptyFolderAtOtherAddressesWaitForTheOperator` in `test`. The script and its control then held.
 - **Cost.** A chain whose members all come back at other addresses, on copies or empty folders, needs `picket node moved`.

@@ -9,6 +9,6 @@ Scripts: `mirror_stale_true_disk_excuses_copies`. **Fixed.**
 - **Cause.** `recover` works `FromCopies` out over all offers, also that of a node which had left the view before the write. Such a disk bounds nothing. Only those of members of every view that may have acknowledged a write should count.
 - **Runs.** `323a0072` failed 2 of 2. The control, in which n5 stays down, halted as it should. `07516e4a` fails too.
 - **Fix.** `restsOnCopies` lets a true disk bound the gap only if its node has been a member since the last view that opened. A restart with no restored folder is as before.
-- **Test.** `TestC5TheTrueDiskOfAFormerMemberBoundsNoGap` in `internal/plan`, which failed before. The script and its control then held.
+- **Test.** `TestC5TheTrueDiskOfAFormerMemberBoundsNoGap` in `internal/protocol/plan`, which failed before. The script and its control then held.
   `TestAWriteThatCopiesLackHaltsTheChain` in `test` shows the halt on real processes, but passed without this fix too.
 - **Cost.** After a restart that never opened, no member is that old. One restored folder in the next restart then brings [the cost of a late copy](mirror_late_copy_halts_sound_chain.md).

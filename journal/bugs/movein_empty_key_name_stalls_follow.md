@@ -6,5 +6,5 @@ Scripts: `movein_empty_key_name_stalls_follow`. **Fixed.**
 - **How it showed.** `keys in different slots`, for ever.
 - **Cause.** The Go client took an empty key for none, and routed the TXN by a later word.
 - **Fix.** A `Txn` records whether it has a key.
-- **Test.** `TestAKeyWithNoNameIsFollowed` in `internal/importer`.
+- **Test.** `TestAKeyWithNoNameIsFollowed` in `internal/tools/importer`.
 - **Cost.** None.

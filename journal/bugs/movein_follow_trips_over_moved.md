@@ -6,5 +6,5 @@ Scripts: `movein_follow_trips_over_moved`. **Fixed.**
 - **How it showed.** With ten nodes, most lines were `waiting for Picket: MOVED`.
 - **Cause.** It read on the connection that had asked for `CLUSTER SLOTS`, and so got hints.
 - **Fix.** Another connection asks for the map.
-- **Test.** `TestAFollowerReadsChainsThatItsNodeLacks` in `internal/importer`.
+- **Test.** `TestAFollowerReadsChainsThatItsNodeLacks` in `internal/tools/importer`.
 - **Cost.** One short connection.

@@ -6,5 +6,5 @@ Scripts: `movein_safe_after_given_replica_detaches`. **Fixed.**
 - **How it showed.** The replica in `--from` detached. Every wallet was deleted or stale, with exit code 0.
 - **Cause.** The master was found afresh each time, and nobody asked the former one.
 - **Fix.** A former master is accounted for like a replica, and the new one must be proved the same source.
-- **Test.** `TestAGivenReplicaThatDetachesIsNotFollowed` in `internal/importer`.
+- **Test.** `TestAGivenReplicaThatDetachesIsNotFollowed` in `internal/tools/importer`.
 - **Cost.** A former master that is dead needs `--unused-replica`.

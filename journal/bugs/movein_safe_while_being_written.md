@@ -6,5 +6,5 @@ Scripts: `movein_safe_while_being_written`. **Fixed.**
 - **How it showed.** A rate limiter and a lock were not counted.
 - **Cause.** Writes were inferred from how keys differed.
 - **Fix.** The source's own count of write commands must stand still.
-- **Test.** `TestAWriteThatLeavesNoTraceEndsTheQuiet` in `internal/importer`.
+- **Test.** `TestAWriteThatLeavesNoTraceEndsTheQuiet` in `internal/tools/importer`.
 - **Cost.** That count covers every database, so writers to another need `--other-writers`.

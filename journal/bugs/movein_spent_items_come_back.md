@@ -6,5 +6,5 @@ Scripts: `movein_spent_items_come_back`. **Fixed.**
 - **How it showed.** A listed bag was emptied by a client, and the import filled it again.
 - **Cause.** A listed key's absence passed for the operator's consent.
 - **Fix.** Only `--replace` is consent.
-- **Test.** `TestAListedKeyThatAClientEmptiesStaysEmpty` in `internal/importer`.
+- **Test.** `TestAListedKeyThatAClientEmptiesStaysEmpty` in `internal/tools/importer`.
 - **Cost.** Deleting a listed key in Picket no longer has it brought.

@@ -6,5 +6,5 @@ Scripts: `ops_status_hides_waiting_manager`. **Fixed.**
 - **How it showed.** A manager waited for lost witnesses, and status said only to start another.
 - **Cause.** What a manager waits for was shown only if none gave a status.
 - **Fix.** While there is no leader it is listed as a problem.
-- **Test.** `TestStatusSaysWhatAManagerWaitsFor` in `internal/control`.
+- **Test.** `TestStatusSaysWhatAManagerWaitsFor` in `internal/net/control`.
 - **Cost.** None.

@@ -7,5 +7,5 @@ No script: it takes bad memory or a bug on two nodes. **Fixed.**
 - **Cause.** The advice for a chain took no account of the others.
 - **Fix.** `picket verify` advises emptying a node only if it is outvoted in every chain that differs. Otherwise it leaves the chains to the scrub, which mends each alone (D7), and says how to hurry that.
   Status sees one chain at a time, and gives the old advice if a scrub could not mend it. The runbook says to verify first.
-- **Test.** `TestNoNodeIsEmptiedThatCouldCopyAnotherChainsOddOne` in `internal/backup`.
+- **Test.** `TestNoNodeIsEmptiedThatCouldCopyAnotherChainsOddOne` in `internal/tools/backup`.
 - **Cost.** That remedy takes a rolling restart, or the wait for those chains' turns.

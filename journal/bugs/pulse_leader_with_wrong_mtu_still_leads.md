@@ -8,5 +8,5 @@ Scripts: `pulse_leader_with_wrong_mtu_still_leads`. **Fixed.**
 - **Fix.** A leader no longer counts a node that opened a stream 8 s ago and has got no report through since, on that stream or a later one. M7 then moves the lead.
   Counting only the nodes that have reported was rejected by reasoning: followers get no reports, so a busy new leader would look worse than they do.
   At first it counted all its streams again once it followed, and [the lead went round](hour_one_bad_node_keeps_lead_moving.md).
-- **Test.** `TestALeaderCountsOnlyNodesWhoseReportsArrive` in `internal/control`.
+- **Test.** `TestALeaderCountsOnlyNodesWhoseReportsArrive` in `internal/net/control`.
 - **Cost.** None while reports arrive. Under this fault a failover takes over ten seconds.

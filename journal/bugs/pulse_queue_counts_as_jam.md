@@ -8,5 +8,5 @@ Scripts: `pulse_queue_counts_as_jam`. **Fixed.**
 - **Cause.** A probe (M10) waited behind up to 16 MiB of entries, and was dropped with them when their batch took over 3 s.
 - **Fix.** Probes have a connection of their own, which is read outside the event loop, as that for leases is ([options](../useful-answers.md)).
   Not mended: under that load, writes still wait or end in doubt, as in `07516e4a`.
-- **Test.** `TestAProbeDoesNotWaitBehindEntries` in `internal/peer`.
+- **Test.** `TestAProbeDoesNotWaitBehindEntries` in `internal/net/peer`.
 - **Cost.** A third connection to each mate of a chain that has stood still. It closes within a minute of its last probe.

@@ -3,7 +3,7 @@
 **Mended.** No answer was wrong, and a repeat with the same ID got the outcome.
 
 - **Found by** the [recorded check](../independent-check.md) of `fbfe39b9`. Chains doubled or halved every two seconds, and two nodes were added. 23 of about 2,150 `TRANSFER`s got `INDOUBT`. With no moves and no new nodes, none did.
-- **Six had settled within 0.4 s of their take,** and their callers were still held for the whole second. By reading `internal/transfer/caller.go`: only a settlement on its own node wakes a caller,
+- **Six had settled within 0.4 s of their take,** and their callers were still held for the whole second. By reading `internal/node/courier/caller.go`: only a settlement on its own node wakes a caller,
   and it then repeats its request there. Neither works once the head has gone to another node, or the slot to another chain.
 - **The other 17** were swaps that block each other on purpose, and so spend half of that second waiting anyway. They took 0.9 to 1.5 s.
 - **The easy fix is wrong.** If the request were turned away and routed again, its next try could end in `UNAVAILABLE` or `MOVED`, which say that it had no effect ([as once before](record_transfer_tryagain.md)).

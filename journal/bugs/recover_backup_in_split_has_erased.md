@@ -8,7 +8,7 @@ Scripts: `recover_backup_in_split_has_erased`. **Fixed,** but for [rows that a c
   --copy-rate=2MiB, so the copy takes some seconds. Once the player's rows have been copied, TAGERASE erases the player. Only then
   `picket backup` begins, and exits 0. No fault. Expected: no file of the backup has the player's e-mail address. What comes: the
   new chain's file of changes has it. --control: the same, but the backup waits until the split has ended.
-- **Cause.** By reading: `follower.admit` (internal/backup/follower.go) follows the split's new chain from its first entry, so the
+- **Cause.** By reading: `follower.admit` (internal/tools/backup/follower.go) follows the split's new chain from its first entry, so the
   backup has all the rows that were copied earlier.
 - **Fix.** Before it seeks its cut, a backup takes a snapshot of each chain that it has admitted. An archive's later rounds still follow a
   new chain from its first entry, which is younger than the archive. A first version took the snapshot after the cut, and so spent one of

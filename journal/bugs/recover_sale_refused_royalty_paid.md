@@ -8,5 +8,5 @@ Scripts: `recover_sale_refused_royalty_paid`. **Fixed.**
 - **Fix.** A payee's outcome binds the away half (B11; `backup/sales.go`). A refusal refunds it. After `DONE`, the command rehearses it on a copy of its keys.
   If that works, it runs again before the chain opens, and needs no line. Otherwise the home settles it as done, and it is listed as an undone away half, also by `--check`.
   That also covers a home whose slot came to the chain after the cut, and an away half in a second lost chain; those two cases have no test.
-- **Test.** `TestASaleThatHasPaidAPayeeStaysDone` and `TestARestoreFinishesASaleWhoseVerdictOnlyAPayeeHas` in `internal/backup`.
+- **Test.** `TestASaleThatHasPaidAPayeeStaysDone` and `TestARestoreFinishesASaleWhoseVerdictOnlyAPayeeHas` in `internal/tools/backup`.
 - **Cost.** The chain's files are read once more if there is such a sale.

@@ -8,4 +8,4 @@ Script: `redis_noop_write_refused_loses_next`. **Fixed.**
 - **Fix.** It is given once a later write of the same view has committed (W4). If it has to be given up, and a write behind it may have taken effect, it gets INDOUBT, which no client retries by itself.
 - **Cost.** A few TRYAGAINs become INDOUBT, a read's too if the write behind it succeeds.
 - **Since then.** A command that a write has passed gets `UNAVAILABLE` in place of `INDOUBT`, since [no library sends that again](../refusals.md) either.
-- **Test.** The last story in `internal/chain/testdata/writes`, and `TestWhatAWriteHasPassedIsNotRunAgain` in `internal/server`.
+- **Test.** The last story in `internal/protocol/chain/testdata/writes`, and `TestWhatAWriteHasPassedIsNotRunAgain` in `internal/server`.

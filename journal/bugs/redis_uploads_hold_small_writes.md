@@ -13,4 +13,4 @@ Scripts: `redis_uploads_hold_small_writes`, `redis_hash_uploads_hold_middling`. 
 - **Fix.** A request gives its opening back as soon as it turns out to be large, and waits for its turn with the 64 KiB that it has read. The guess by its first words is gone.
   With 9,500 such uploaders, a SET of 20 KB had no reply in 20 s before, and now took 0.1 and 0.3 s. The node's peak memory rose from 526 to 649 MiB (one run each).
   An opening for every connection would also have done it, but would let 10,000 unfinished *middling* requests take 640 MiB. Those still take turns.
-- **Test.** `TestThousandsOfConnectionsTakeTurnsAtUnfinishedRequests` in `internal/resp`.
+- **Test.** `TestThousandsOfConnectionsTakeTurnsAtUnfinishedRequests` in `internal/server/resp`.

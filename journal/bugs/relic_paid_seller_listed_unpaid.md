@@ -9,5 +9,5 @@ Scripts: `relic_paid_seller_listed_unpaid`. **Fixed.**
 - **Cause.** `e2283dfd`. `listUnpaid` sets `Unsure` from `Unlisted` alone, and not from `AlsoLost`. If the seller's chain is only down, the line has its doubt.
 - **Runs.** Broken in 2 of 2 at `c2a84de0`, and the control holds. `07516e4a` has no such line.
 - **Fix.** A part in a slot that another lost chain may have served is unsure too.
-- **Test.** `TestAPartInAnotherLostChainMayHaveBeenPaid` in `internal/backup`.
+- **Test.** `TestAPartInAnotherLostChainMayHaveBeenPaid` in `internal/tools/backup`.
 - **Cost.** None.

@@ -11,5 +11,5 @@ Scripts: `relic_pending_sale_ended_without_seller`. **Fixed.**
 - **Runs.** Broken in 2 of 2 at `c2a84de0`, and in 2 of 2 with `--returns`. The control holds. `07516e4a` holds both ways, so the change caused it.
 - **Fix.** The half stays pending, and is delivered again once its chain serves. Its line says to do nothing if the sale then ends as `DONE`, which is true whether the disks return or not.
   A waiting chain's run also says to discard its list if it is run again. A half that the restored keys refuse is [listed](relic_sale_refused_after_two_losses.md).
-- **Test.** `TestAPendingSaleReachesASellerWhoseChainWasLostToo` in `internal/backup`.
+- **Test.** `TestAPendingSaleReachesASellerWhoseChainWasLostToo` in `internal/tools/backup`.
 - **Cost.** The operator has to look at the sale's outcome afterwards.

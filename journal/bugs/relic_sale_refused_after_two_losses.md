@@ -10,7 +10,7 @@ Scripts: `relic_sale_refused_after_two_losses`. **Narrowed.**
 - **Fix.** The home's restore first tries the half on the seller's keys, as the archive has them. If they refuse it, it settles the sale as done, and lists the away half. Otherwise the half stays pending, as before.
   It does so only if it waits for the seller's restore, or that has begun, since disks that came back would make the line false.
 - **Tried.** Binding the home to the verdict always broke every such sale that could have been whole. Having the seller's restore run the half needs a new step, and a way for two runs to agree.
-- **Test.** `TestASaleStaysDoneThoughItsRestoredSellerLacksTheGoods` in `internal/backup`, in both orders.
+- **Test.** `TestASaleStaysDoneThoughItsRestoredSellerLacksTheGoods` in `internal/tools/backup`, in both orders.
 - **Cost.** The restore reads the seller's chain's files once more, if there is such a sale. A half that needs goods from another pending transfer is listed, though it might have run.
 - **What is left.** With `--partial`, or if a client takes the goods between the opening and the delivery, the half can still be refused. Its line then says to take the payees' pay back.
   [`OUTCOME` now tells](cargo_listed_sale_has_no_outcome.md) whether that is needed. The script in `test/known` shows the case of `--partial`.

@@ -10,5 +10,5 @@ Scripts: `relic_sale_rerun_before_refund`. **Fixed.**
   By the code, goods that a pending transfer brings the seller are missed likewise; that was not run.
 - **Runs.** Broken in 2 of 2 at `c2a84de0`, and the control holds. `07516e4a` ends the sale whole, so the change caused it.
 - **Fix.** The rehearsal now settles too, and tries each failed half again until no settlement is left. The restore repeats its steps in that order.
-- **Test.** `TestASaleRunsAgainAfterTheRefundThatItWaitedFor` in `internal/backup`.
+- **Test.** `TestASaleRunsAgainAfterTheRefundThatItWaitedFor` in `internal/tools/backup`.
 - **Cost.** The rehearsal also copies the outbox and the escrow. If n pending sales all fail, it makes about n²/2 tries, in the command's memory.

@@ -8,5 +8,5 @@ Scripts: `relic_tag_check_needs_its_chain`. **Fixed.**
 - **Cause.** `3a23b26a`. `RestoreTag` returns any error of `checkNotErased` before it prints the list, and does not pass it to `tolerate`.
 - **Runs.** Broken in 2 of 2 at `c2a84de0`, and the control holds. `07516e4a` holds, so the change caused it.
 - **Fix.** With `--check --partial` it goes by the logs that were read, and says that it could not ask. A real restore still needs the answer.
-- **Test.** `TestAPartialCheckListsThoughItCannotAskAboutErasures` in `internal/backup`.
+- **Test.** `TestAPartialCheckListsThoughItCannotAskAboutErasures` in `internal/tools/backup`.
 - **Cost.** It still takes 70 s, since it tries the chain twice.

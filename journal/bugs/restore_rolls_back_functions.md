@@ -7,5 +7,5 @@ No script. **Fixed while any node has a copy.**
 - **Cause.** One chain stores the functions of all.
 - **Fix.** Each node that has loaded or called a function keeps a copy in memory. The restore asks all nodes, and stores the copy that was read last, if it is newer than the backup's.
   If every such node has restarted since the loss, the backup's code still comes back. The command now says which it is.
-- **Test.** `TestARestoreKeepsTheFunctionsThatOtherChainsRun` in `internal/backup`.
+- **Test.** `TestARestoreKeepsTheFunctionsThatOtherChainsRun` in `internal/tools/backup`.
 - **Cost.** One request to each node, and up to 5 s if one is silent.

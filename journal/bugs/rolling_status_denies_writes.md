@@ -6,5 +6,5 @@ Scripts: `rolling_status_denies_writes`. **Fixed.**
 - **How it showed.** With a head cut off from the managers alone, status exited with 4 and an alert paged, though no write failed.
 - **Cause.** No word from the head counted as not writable.
 - **Fix.** A whole chain counts as writable once its head has been unheard for two leases, and every other member reports that it still answers.
-- **Test.** `TestAChainWhoseHeadOnlyTheManagersMissTakesWrites` in `internal/plan`.
+- **Test.** `TestAChainWhoseHeadOnlyTheManagersMissTakesWrites` in `internal/protocol/plan`.
 - **Cost.** Status cannot see such a head's disk hang until a chain-mate complains.

@@ -8,6 +8,6 @@ Scripts: `rust_backup_after_split_loses_ids`. **Fixed.** No release had it.
   Readers stopped there, before the schedule, the tombstones and the receipts. Only a comment said that a chunk must have rows.
 - **Fix.** `snapshot.Writer.Chunk` writes nothing for no rows, so only `Finish` can end a snapshot, whoever the caller is.
 - **Not chosen.** To have readers refuse bytes after the end mark. Nothing can now write any.
-- **Test.** `TestASnapshotGoesOnAfterAChunkThatIsLeftOutWhole` in `internal/backup`. `TestABackupOfASplitThatNoManagerEndsLacksAnErasedPlayer` in `test`
+- **Test.** `TestASnapshotGoesOnAfterAChunkThatIsLeftOutWhole` in `internal/tools/backup`. `TestABackupOfASplitThatNoManagerEndsLacksAnErasedPlayer` in `test`
   had looked only at restored keys that had moved, and now also repeats a purchase in the source. So does `TestABackupJustAfterASplitHasItsRequestIDsButNoErasedPlayer`.
 - **Cost.** None.

@@ -10,7 +10,7 @@ Scripts: `scripts_powers_differ`. **Fixed.**
   `log10` and the angles. The operator is lowered to a call, since the interpreter folds constants with Go's function. cgo would
   end the static build, and the translations of musl to Go bring a whole C runtime with them.
 - **Test.** `TestLevelsAndPricesComeOutAsInRedis`, `TestMathTreatsOddNumbersAsRedisDoes` and
-  `TestMathAgreesWithRedisToTheLastPlace` in `internal/script`.
+  `TestMathAgreesWithRedisToTheLastPlace` in `internal/command/script`.
 - **Cost.** A power takes 0.67 µs on a busy core (`BenchmarkPow`), and each of these functions is charged 8 more steps.
 - **Left.** 1 to 6 of 2,000 random calls of each function differ from glibc 2.36 in the last bit. In the one that we worked out
   with 60 digits, `exp(log(742))`, it was glibc that missed the nearest float. A tester found 15 of 9,600

@@ -12,5 +12,5 @@ Scripts: `scripts_time_lets_limiter_overrun`. **Fixed.**
   the same member.
 - **Fix.** The head numbers the writes of each millisecond, and `TIME` adds that number as microseconds. A finer clock was rejected, since the writes of one event
   share one reading. So was the log position modulo 1,000, which lets the time run back within a millisecond.
-- **Test.** `TestAScriptsMicrosecondsCountTheWritesOfItsMillisecond` in `internal/command`, and `TestMicrosecondsRiseWithinAMillisecondAndNeverLeaveIt` in `internal/chain`.
+- **Test.** `TestAScriptsMicrosecondsCountTheWritesOfItsMillisecond` in `internal/command`, and `TestMicrosecondsRiseWithinAMillisecondAndNeverLeaveIt` in `internal/protocol/chain`.
 - **Cost.** A comparison and an addition for each write. Past 1,000 writes of one chain at one reading, the rest share a microsecond. Read-only scripts still get whole milliseconds.

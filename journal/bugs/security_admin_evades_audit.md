@@ -6,5 +6,5 @@ Scripts: `security_admin_evades_audit`. **Fixed.**
 - **How it showed.** A hand-made request with `scrub` set read a chain, or replaced a player, with no line in any log.
 - **Cause.** The node believed that field for every action and caller.
 - **Fix.** Only a digest that a server asks for goes unlogged.
-- **Test.** `TestACallerCannotPassAnActionOffAsAScrub` in `internal/backup`.
+- **Test.** `TestACallerCannotPassAnActionOffAsAScrub` in `internal/tools/backup`.
 - **Cost.** None.

@@ -6,5 +6,5 @@ Scripts: `security_archive_dies_of_reload`. **Fixed.**
 - **How it showed.** SIGHUP ended it without a word. Without the signal it stored no cut again, and said nothing for minutes.
 - **Cause.** Only nodes and managers caught SIGHUP. A missed cut was reported only after every chain had been tried 40 times.
 - **Fix.** Backup, archive, restore and verify reload `--certs` on SIGHUP. A missed cut is reported before the chains are tried one by one.
-- **Test.** `TestAnArchiveReloadsItsCredentials` in `internal/backup`.
+- **Test.** `TestAnArchiveReloadsItsCredentials` in `internal/tools/backup`.
 - **Cost.** Closing the terminal no longer ends these commands.

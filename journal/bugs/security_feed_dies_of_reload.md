@@ -7,5 +7,5 @@ Script: `security_feed_dies_of_reload`. **Fixed.**
 - **Cause.** It read `--tls-ca` once, and did not catch the signal.
 - **Fix.** It dials again with the new file, and goes on from its cursors. If that fails, it says so and keeps the old one.
   The script also has a reader that is never told to reload, against the documented steps. That one takes the new certificates for an outage, and waits.
-- **Test.** `TestTheFeedReloadsItsAuthority` in `internal/backup`.
+- **Test.** `TestTheFeedReloadsItsAuthority` in `internal/tools/backup`.
 - **Cost.** None.

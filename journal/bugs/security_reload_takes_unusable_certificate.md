@@ -6,5 +6,5 @@ Scripts: `security_reload_takes_unusable_certificate`. **Fixed.**
 - **How it showed.** It lacked the address of the node, which logged that it had reloaded.
 - **Cause.** Neither the host nor the serverAuth usage was checked.
 - **Fix.** A server gives up no certificate that is good for its advertised host for one that is not.
-- **Test.** `TestAReloadKeepsACertificateThatWorks` in `internal/transport`.
+- **Test.** `TestAReloadKeepsACertificateThatWorks` in `internal/net/transport`.
 - **Cost.** None.

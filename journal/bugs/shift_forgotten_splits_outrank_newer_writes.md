@@ -9,6 +9,6 @@ Scripts: `shift_forgotten_splits_outrank_newer_writes`. **Fixed.**
 - **Fix.** A chain whose ID is above some that were passed over was made after that rebuild. If it would lose slots while nodes report missed moves, the rebuild refuses, whatever
   `--accept-loss` says. It names the nodes to stop, whose folders keep the older rows. Following that advice on real processes gave all 50 keys.
   Ranking the newer chain's claim first was weighed. But two histories' ranges may overlap in part, and a chain cannot give up its first slot.
-- **Test.** `TestM5ForgottenSplitsDispossessNoChainThatWasMadeSince` in `internal/plan`.
+- **Test.** `TestM5ForgottenSplitsDispossessNoChainThatWasMadeSince` in `internal/protocol/plan`.
 - **Cost.** The cluster stays down for one more try, and goes on without the nodes that returned, even if they have the only copy of other slots.
 - **What is left.** A chain that is older than the first rebuild, and has served the slots since, can still lose them to a missed move. That takes `--accept-loss` for it.

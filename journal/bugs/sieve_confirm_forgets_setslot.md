@@ -6,4 +6,4 @@ Scripts: `sieve_confirm_forgets_setslot`. **Fixed.**
 - **How it showed.** On Redis 7.0 a slot left and came back with no new epoch. The running follower noticed nothing, and its next run deleted the slot's 100 wallets.
 - **Cause.** `confirm` compared the layout, which lacked the count of `SETSLOT`, and then saved the higher count.
 - **Fix.** It compares all that it saves of each master, by [the one rule](sieve_running_follower_deletes_dropped_slot.md), where the cost is too.
-- **Test.** `TestNoReadOrLookVouchesForASlotThatHasComeBack` in `internal/importer`.
+- **Test.** `TestNoReadOrLookVouchesForASlotThatHasComeBack` in `internal/tools/importer`.

@@ -7,5 +7,5 @@ Scripts: `sieve_expiry_stops_scriptless_follower`. **Fixed.**
 - **Cause.** Picket may show a field a little past its deadline. It then counted as one to delete, which needs a script.
 - **Fix.** If only fields that are due within a second need the script, the key is put off until Picket has dropped them.
 - **Rejected,** by reasoning. To delete a due field with no guard could undo a client's renewal at the last moment.
-- **Test.** `TestWithoutScriptsAFieldThatRunsOutIsWaitedFor` in `internal/importer`.
+- **Test.** `TestWithoutScriptsAFieldThatRunsOutIsWaitedFor` in `internal/tools/importer`.
 - **Cost.** That key's other changes wait as long, and the follower gives no verdict meanwhile.

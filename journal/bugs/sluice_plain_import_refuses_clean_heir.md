@@ -9,6 +9,6 @@ Scripts: `sluice_plain_import_refuses_clean_heir`, `sluice_missed_replica_refuse
 - **Fix.** Both record the replicas' counts with the same code, and keep each process's last known counts.
 - **Why it opens no loss.** A process's counts only grow, and a reset shows. If they equal those of any earlier look, they have not changed since the last one; zero was only the earliest such look.
   New counts could hide a move that came after the masters were asked, so the masters are asked again before the counts are recorded.
-- **Test.** `TestAPlainImportKnowsItsReplicasPast` and `TestALookKeepsTheCountsOfNodesThatItMisses` in `internal/importer`.
+- **Test.** `TestAPlainImportKnowsItsReplicasPast` and `TestALookKeepsTheCountsOfNodesThatItMisses` in `internal/tools/importer`.
 - **Cost.** A plain import begins up to 0.6 s later if a replica is silent. The folder keeps about 100 bytes for each process that the cluster has had.
 - **What is left.** A former master that no look has ever reached is still compared with zero.

@@ -10,7 +10,7 @@ Scripts: `spool_fuzz_snapshots`. **Fixed.**
   so the answer was no, and that withdrew the promise. The connection slept with its lane blocked, until its client sent something.
   A forwarding link could lose the same wake-up, but its next ping ended that.
 - **Fix.** `Full` wakes the owner whenever it withdraws a yes.
-- **Test.** `TestAFullOutputBufferWakesItsOwnerThoughOthersMadeTheRoom`, in `internal/resp`.
+- **Test.** `TestAFullOutputBufferWakesItsOwnerThoughOthersMadeTheRoom`, in `internal/server/resp`.
 - **How it was found.** By reading. The first guess, forwarded streams that the spooler cuts off, was wrong: the reply that hung was
   local. A build that logged such turns then caught one in 750 large replies, on a busy machine: the lane was blocked, the buffer
   was not full, and the task had not run for the 5 s until its client gave up. It did not recur in 4,700 shorter ones, nor in one

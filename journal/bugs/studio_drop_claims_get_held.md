@@ -10,7 +10,7 @@ Scripts: `studio_drop_claims_get_held`. **Fixed.**
   halves want the players' coins, and over 64 are under way. In the control no node is paused. With --player-home the players are
   the homes, and the promise holds.
 - **Cause.** By reading: With the drop as home, the coins are taken away from home, where `runAway` in internal/command/escrow.go
-  meets the player's own escrow. `Courier.carry` in internal/transfer/courier.go ends the wait after half a second if the lane is
+  meets the player's own escrow. `Courier.carry` in internal/node/courier/courier.go ends the wait after half a second if the lane is
   crowded. The page describes that wait one section earlier, so the sentence on drops is true only with the player as home.
 - **Fix.** The short wait was there only to free the window. A delivery that meets held goods in a crowded lane now waits outside
   the window, as one to a sealed tag does, and so gets its whole 15 s. A lane has room for 4,096 of them.
@@ -18,5 +18,5 @@ Scripts: `studio_drop_claims_get_held`. **Fixed.**
 - **What is left.** Coins that stay held for 15 s still end a claim in `HELD`, which [has no fix](known_false_sold_out.md). The page
   on drops now says so. Past 4,096 waiting deliveries, the rest get half a second as before.
 - **Cost.** A goroutine, and two tries a second, for each that waits. With the drop as home, its unit is held meanwhile.
-- **Test.** `TestACrowdOfClaimsOutwaitsAFailoverAndHoldsUpNoOtherTransfer` in `internal/transfer`.
+- **Test.** `TestACrowdOfClaimsOutwaitsAFailoverAndHoldsUpNoOtherTransfer` in `internal/node/courier`.
   `TestQueuedClaimsWaitForARefundTogether` required the bug of 640 claims. It now requires the short wait of 640 beyond the 4,096.

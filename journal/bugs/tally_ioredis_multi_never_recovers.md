@@ -15,5 +15,5 @@ Scripts: `tally_ioredis_multi_never_recovers`. **Narrowed** to what Valkey does 
   - A new connection. Closing the old one [scatters its other commands](redis_ioredis_retries_scattered.md).
 - **Tried.** A third shelf of sources, used only by queued calls and kept through `SCRIPT FLUSH`, made the script hold. It was taken out
   again: it runs a script that was flushed, and `TestNoMishapMakesAPaidOrderLookUnpaid` failed.
-- **Test.** `TestAScriptInUseOutlastsAnyNumberOfOthers` in `internal/script`. `test/known/tally_ioredis_multi_never_recovers.py` flushes,
+- **Test.** `TestAScriptInUseOutlastsAnyNumberOfOthers` in `internal/command/script`. `test/known/tally_ioredis_multi_never_recovers.py` flushes,
   and is expected to fail.

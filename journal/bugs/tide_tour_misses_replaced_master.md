@@ -8,5 +8,5 @@ Scripts: `tide_tour_misses_replaced_master`. **Fixed.**
 - **Fix.** A known address counts as well.
 - **What is left,** by reading; none of it was run. An empty node is not told by a manager of `07516e4a`, by one that has neither a map nor the node in its own folder, or after `picket node forget`.
   Nor is a node that keeps its folder and takes a master's address. So docs/commands.md says again to start such a tour over.
-- **Test.** `TestAnEmptyNodeIsToldThatItTakesAKnownNameOrAddress` in `internal/control`.
+- **Test.** `TestAnEmptyNodeIsToldThatItTakesAKnownNameOrAddress` in `internal/net/control`.
 - **Cost.** For at least an hour, such a node's `SCAN` and `KEYS` cover the whole cluster.

@@ -6,5 +6,5 @@ Scripts: `tools_check_skips_earlier_cuts`. **Fixed.**
 - **How it showed.** After a chain had got a new snapshot, its first one could be deleted unnoticed. `--to` an earlier cut then failed.
 - **Cause.** The check read the newest cut's files. A new snapshot, or a merged chain's end, takes all earlier files off that list.
 - **Fix.** Those files are remembered, and a check with no `--to` reads them too. Its error says that the newest cut is sound.
-- **Test.** `TestACheckReadsTheFilesOfEarlierCuts` in `internal/backup`.
+- **Test.** `TestACheckReadsTheFilesOfEarlierCuts` in `internal/tools/backup`.
 - **Cost.** A check of such an archive reads more. A restore does not.

@@ -10,5 +10,5 @@ Scripts: `trace_inherited_time_lacks_spread`. **Fixed.**
   n1's own vote ends the doubt, which leaves it sure of the earliest time.
 - **Runs.** `ced8ee35` failed 2 of 2, and the control held. With a jump ahead it held. `07516e4a` is worse: 16 of 16 locks.
 - **Fix.** A newcomer whose time comes with a doubt, and is shown by no majority, takes a spread up to the latest clock within 10 s of it.
-- **Test.** `TestANewcomerInheritsASpreadWhileHalfTheClocksAreFarOff` in `internal/timeofday`.
+- **Test.** `TestANewcomerInheritsASpreadWhileHalfTheClocksAreFarOff` in `internal/protocol/timeofday`.
 - **Cost.** Its keys go late by that spread, as do those of its peers.

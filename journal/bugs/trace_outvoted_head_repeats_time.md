@@ -9,5 +9,5 @@ Scripts: `trace_outvoted_head_repeats_time`. **Partly fixed.**
 - **Runs.** `ced8ee35` failed 2 of 2, and the control held. `07516e4a` is far worse: 7,145 of 8,848.
 - **Fix.** The head keeps the counts of its last 256 milliseconds, and goes on counting in one that comes again.
   `TIME` can still run back, and can repeat after a longer step back or under a new head.
-- **Test.** `TestMicrosecondsGoOnInAMillisecondThatComesAgain` in `internal/chain`. The script now holds.
+- **Test.** `TestMicrosecondsGoOnInAMillisecondThatComesAgain` in `internal/protocol/chain`. The script now holds.
 - **Cost.** 512 bytes a replica. A write clears one count for each millisecond since the last. That has not been timed.

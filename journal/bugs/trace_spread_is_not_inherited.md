@@ -11,6 +11,6 @@ Scripts: `trace_spread_is_not_inherited`. **Fixed.**
 - **Runs.** `ced8ee35` failed 2 of 2, and the control held. `07516e4a` held, so this is new.
 - **Fix.** While some clocks are far off and no majority is near, a node with a spread tells its earliest time, with a doubt that is over.
   The newcomer takes it, and [works the spread out](../clock-spread.md#handing-a-spread-on).
-- **Test.** `TestANewcomerInheritsASpreadWhileHalfTheClocksAreFarOff` in `internal/timeofday`.
+- **Test.** `TestANewcomerInheritsASpreadWhileHalfTheClocksAreFarOff` in `internal/protocol/timeofday`.
 - **Cost.** No format changes. With only two machines, a newcomer whose clock is not the earliest finds no majority for that time (by reading).
   It then trusts none, and refuses `TTL` and scripts' `TIME`.

@@ -10,6 +10,6 @@ Scripts: `trace_tied_clocks_give_script_wrong_time`. **Fixed.**
   takes a firm interval with no start for "a short chain's, whose clocks agree". The latest time is safe for a lifetime, but not for a script.
 - **Runs.** `ced8ee35` failed 2 of 2, and the control held. `07516e4a` held 2 of 2, so this case is new. With three machines, one off and one wrong, both failed 1 of 1.
 - **Fix.** Such a time now settles to a bound of its own, `Disputed`. Lifetimes count from it as before, and scripts are refused.
-- **Test.** `TestTheLaterOfTwoHalvesFarApartNeverBecomesFirm` in `internal/timeofday`, and `TestADisputedTimeServesLifetimesButNoScript` in `internal/command`.
+- **Test.** `TestTheLaterOfTwoHalvesFarApartNeverBecomesFirm` in `internal/protocol/timeofday`, and `TestADisputedTimeServesLifetimesButNoScript` in `internal/command`.
 - **Cost.** Scripts that call `TIME` get `UNAVAILABLE` until a majority of the clocks agrees, or the operator accepts a time.
 - **Left** (by reading). Nodes too few for a quorum, whose clocks agree, still give scripts that time, even with the memo of a jump.

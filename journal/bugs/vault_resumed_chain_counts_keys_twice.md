@@ -6,5 +6,5 @@ Scripts: `vault_resumed_chain_counts_keys_twice`. **Fixed.**
 - **How it showed.** A restore was interrupted, another chain split, and the restore was run again. `DBSIZE` was about 1,700 for 1,000 keys.
 - **Cause.** A cluster that has moved slots gets other chunks, but the seal had one name for both kinds. So the count of one series was applied to the other.
 - **Fix.** One condition decides both the chunks and the name, so the second run starts over.
-- **Test.** `TestTheFirstSplitChangesALostChainsSealWithItsChunks` in `internal/backup` covers the name, and the script the whole path.
+- **Test.** `TestTheFirstSplitChangesALostChainsSealWithItsChunks` in `internal/tools/backup` covers the name, and the script the whole path.
 - **Cost.** Such a restore sends its rows again.

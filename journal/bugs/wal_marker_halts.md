@@ -9,5 +9,5 @@ Script: `wal_marker_halts`. **Fixed.**
   To follow some entry below the gap is not enough: a marker commits the writes before it, and one of those can rank below the marker of a view that never opened.
   A copy that cannot read those entries any more, in its log or its feed, or whose log is damaged, still halts its chain, since it may have a write.
   Any entry with effects counts as a write, even one of the head's own, as when it forgets old request IDs.
-- **Test.** The last five stories of `internal/chain/testdata/copies`, and `TestMarkersAloneHaltNoChain` in `test`.
+- **Test.** The last five stories of `internal/protocol/chain/testdata/copies`, and `TestMarkersAloneHaltNoChain` in `test`.
 - **Cost.** A read of each such entry, once. The copy is replaced by a snapshot.

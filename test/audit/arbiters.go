@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/fault"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // readsResume is the longest that promise 4 lets silent members stop the reads of a clean key.

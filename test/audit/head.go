@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // someHead returns a node that heads some chains, and a test for the plain writes to those.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/fault"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // heatKey reads one account so hard that its tail stands still (R6), and then takes the tail or another member away, twice.

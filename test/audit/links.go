@@ -2,7 +2,7 @@ package main
 
 import (
 	"github.com/tallow-arcade/picket/internal/lab/fault"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // link sets the state of what these processes send to those.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/fault"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // outpaceHead checks promise 4 from an outage's first instant. A head that has heard neither of

@@ -22,10 +22,10 @@ import (
 // This file makes jobs of the Go tests: one for each long test, and one for all other tests of each package.
 
 // The packages in sequential share no state between goroutines, and the race detector would make their tests ten times slower.
-var sequential = []string{"internal/lab/sim", "internal/plan", "internal/command"}
+var sequential = []string{"internal/lab/sim", "internal/protocol/plan", "internal/command"}
 
 // shards says into how many jobs a package's other tests are dealt, where one job would outlast all the rest of its stage.
-var shards = map[string]int{"internal/store": 4, "internal/backup": 2}
+var shards = map[string]int{"internal/store": 4, "internal/tools/backup": 2}
 
 // fullSizeTest skips without -long, and has a job among the simulator's.
 const fullSizeTest = "TestTheMomentAtFullSize"

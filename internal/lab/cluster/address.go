@@ -7,7 +7,7 @@ import (
 	"net"
 	"strconv"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // The ports lie below the ephemeral range, so that no outgoing connection can

@@ -14,10 +14,10 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/tallow-arcade/picket/internal/control"
-	"github.com/tallow-arcade/picket/internal/footprint"
 	"github.com/tallow-arcade/picket/internal/lab/wan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/sys/footprint"
 )
 
 // Cluster is a set of local processes. Its methods are safe for concurrent use.

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/tallow-arcade/picket/internal/lab/wan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Config describes a cluster. Only Dir is required.

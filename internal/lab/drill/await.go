@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // leases converts lease periods to time. Scripts count in them, so that they work with any --lease.

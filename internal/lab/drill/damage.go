@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/backup"
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/history"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 var flippedBits = Drill{

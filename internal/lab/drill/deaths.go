@@ -5,9 +5,9 @@ import (
 
 	"github.com/redis/rueidis"
 
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 // These are the moment's outages in which the failed nodes are still in their chains' views.

@@ -22,7 +22,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/history"
 	"github.com/tallow-arcade/picket/internal/lab/wan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Drill is one way to break a cluster.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
-	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 )
 
 // TestWrongReadsOfADropAreCaught plays a node that answers a drop's readers as it is told.

@@ -1,8 +1,8 @@
 package drill
 
 import (
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 var kill = Drill{

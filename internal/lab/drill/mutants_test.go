@@ -19,9 +19,9 @@ func TestDrillsCatchBrokenLeases(t *testing.T) {
 		{"V3", "node/gossip.go", "logic.Hear(now(), v)", "_ = logic", "moment --chains=128", "a node passes on the views"},
 		{"L5", "node/tick.go", "n.askArbiters()", "", "moment --chains=128", "silent members stop reads of clean keys"},
 		// Its stale reads end within a lease of the bar, and on busy cores a takeover and a write need more than a second.
-		{"L6 release", "arbiter/arbiter.go", "now >= c.promisedUntil", "true", "takeover --lease=4s", `members that a takeover has left out.*\n.* answers ".*before`},
-		{"L6 briefing", "plan/bar.go", "briefing.Bars, c.Bar", "briefing.Bars, 0*c.Bar", "takeover", "nor do they once their witnesses have restarted"},
-		{"V7", "plan/bar.go", "2*len(witnesses) <=", "2*(len(witnesses)-1) <=", "takeover", "no view leaves them out"},
+		{"L6 release", "protocol/arbiter/arbiter.go", "now >= c.promisedUntil", "true", "takeover --lease=4s", `members that a takeover has left out.*\n.* answers ".*before`},
+		{"L6 briefing", "protocol/plan/bar.go", "briefing.Bars, c.Bar", "briefing.Bars, 0*c.Bar", "takeover", "nor do they once their witnesses have restarted"},
+		{"V7", "protocol/plan/bar.go", "2*len(witnesses) <=", "2*(len(witnesses)-1) <=", "takeover", "no view leaves them out"},
 	} {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()

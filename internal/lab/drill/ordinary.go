@@ -10,7 +10,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/history"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // ordinary is a client that asks for little, and never retries. It has no cluster

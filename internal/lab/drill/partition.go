@@ -3,8 +3,8 @@ package drill
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/control"
 	"github.com/tallow-arcade/picket/internal/lab/history"
+	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
 var partition = Drill{

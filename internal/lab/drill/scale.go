@@ -13,8 +13,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/fault"
 	"github.com/tallow-arcade/picket/internal/lab/history"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // Scale measures what a large cluster costs at rest, and how soon it gets over its faults. It holds

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/history"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // A chain whose tail has died serves all but the keys that its head

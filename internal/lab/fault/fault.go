@@ -9,7 +9,7 @@ package fault
 import (
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Faults is all that is wrong with one process. The zero value is health.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // shortestLease is less than any lease that could be won and lost between two sights.

@@ -16,7 +16,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Time is nanoseconds since 1970.

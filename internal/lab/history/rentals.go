@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // route is where a chain is, and where it was.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/arbiter"
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/arbiter"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // panel is who the arbiters are. The managers' are three processes that do nothing else. They

@@ -4,8 +4,8 @@ import "testing"
 
 func init() {
 	edits = append(edits,
-		edit{"E1 a machine has one vote", "timeofday/voters.go", "cmp.Or(v.counted.Nodes[node].Machine, node)", "node"},
-		edit{"E1 silent machines count", "timeofday/vote.go", "c.voters.count(v.others, c.replicas)", "v.clocks()"},
+		edit{"E1 a machine has one vote", "protocol/timeofday/voters.go", "cmp.Or(v.counted.Nodes[node].Machine, node)", "node"},
+		edit{"E1 silent machines count", "protocol/timeofday/vote.go", "c.voters.count(v.others, c.replicas)", "v.clocks()"},
 	)
 }
 

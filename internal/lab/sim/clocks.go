@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 const year = 365 * 24 * time.Hour

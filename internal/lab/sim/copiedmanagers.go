@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 const (

@@ -3,16 +3,16 @@ package sim
 import (
 	"bytes"
 
-	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/transfer"
+	"github.com/tallow-arcade/picket/internal/node/courier"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
-// courier stands in for transfer.Courier, on one replica for as long as it serves as the head.
-type courier struct {
+// carrier stands in for courier.Courier, on one replica for as long as it serves as the head.
+type carrier struct {
 	*replica
 	ticket  chain.Ticket
-	queue   *transfer.Queue
+	queue   *courier.Queue
 	carried map[command.Serial]bool
 }
 
@@ -30,7 +30,7 @@ func (o *oracle) runCouriers() {
 		}
 		isNew := r.courier == nil || r.courier.ticket != ticket
 		if isNew {
-			r.courier = &courier{r, ticket, transfer.NewQueue(o.id, len(o.chains)), map[command.Serial]bool{}}
+			r.courier = &carrier{r, ticket, courier.NewQueue(o.id, len(o.chains)), map[command.Serial]bool{}}
 		}
 		for _, d := range r.courier.queue.Start(r.stored().open()) {
 			o.reachIf(isNew && o.current.Number > 2, TransferTakenOver)
@@ -40,13 +40,13 @@ func (o *oracle) runCouriers() {
 	}
 }
 
-func (c *courier) carries(d transfer.Delivery) bool {
+func (c *carrier) carries(d courier.Delivery) bool {
 	return c.node.replica(c.oracle.id) == c.replica && c.replica.courier == c && c.carried[d.Number]
 }
 
 // carry sends a delivery again and again. Any of its copies may arrive long after the transfer was settled.
 // So many of its first tries wait for goods that are held.
-func (c *courier) carry(d transfer.Delivery, patience int) {
+func (c *carrier) carry(d courier.Delivery, patience int) {
 	if !c.carries(d) {
 		return
 	}
@@ -74,7 +74,7 @@ func (c *courier) carry(d transfer.Delivery, patience int) {
 	})
 }
 
-func (c *courier) settle(d transfer.Delivery, reply []byte) {
+func (c *carrier) settle(d courier.Delivery, reply []byte) {
 	request, err := d.Parcel.Settlement(reply)
 	if err != nil || !c.carries(d) {
 		return

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // tenant is a player whose client sends one TXN at a time: a change of name, an erasure,

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // A fault strikes some nodes, if it needs any, and arranges for its own end.

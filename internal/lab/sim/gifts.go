@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/transfer"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/node/courier"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 // Gifts are the transfers of the story of splits and merges (T8, S2). Their requests and deliveries go to every chain,
@@ -57,7 +57,7 @@ func (m *moves) carryGifts(r *replica) {
 	if r.place() != 0 || !serving || !r.logic.Gate().Confirm(r.time(), ticket) {
 		return
 	}
-	queue := transfer.NewQueue(r.oracle.id, r.latest.Settings.ChainsAtInit())
+	queue := courier.NewQueue(r.oracle.id, r.latest.Settings.ChainsAtInit())
 	queue.ChainOf = r.latest.ChainOf
 	for _, d := range queue.Start(r.stored().open()) {
 		words := queue.Request(d)

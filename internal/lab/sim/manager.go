@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // manager stands in for the Raft group around the planner. It has a leader or none.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // restartingFromMost is the story of a cluster with restart-from=most (C8), whose nodes stay away after

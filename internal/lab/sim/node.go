@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/arbiter"
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/timeofday"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/arbiter"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
+	"github.com/tallow-arcade/picket/internal/protocol/timeofday"
 )
 
 // node stands in for internal/node: a machine's clock and disk, and the process on them.

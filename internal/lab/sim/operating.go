@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // operating is the story of an operator who, amid the faults, keeps changing

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // oracle knows the truth about one chain, which no process does.

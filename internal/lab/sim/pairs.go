@@ -1,6 +1,6 @@
 package sim
 
-import "github.com/tallow-arcade/picket/internal/chain"
+import "github.com/tallow-arcade/picket/internal/protocol/chain"
 
 // work counts the replicas' ticks, and the messages between nodes.
 type work struct{ ticks, chainMessages, pairMessages int }

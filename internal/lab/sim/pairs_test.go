@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 const quietNodes, quietChains = 5, 40

@@ -16,7 +16,7 @@ func init() {
 		{"P3 fence behind a call that is turned away", lane, " || outcome == Elsewhere", ""},
 		{"P3 lift the fence for a new start", lane, "l.fence.Store(false)", ""},
 		{"P3 stop the calls that are on their way", stops, "return !s.newer[key] && !s.older[key]", "return true"},
-		{"P4 a refusal has a word that no library retries", "chain/request.go", `"UNAVAILABLE " + string(t)`, `"TRYAGAIN " + string(t)`},
+		{"P4 a refusal has a word that no library retries", "protocol/chain/request.go", `"UNAVAILABLE " + string(t)`, `"TRYAGAIN " + string(t)`},
 		{"P4 MOVED stays", moved, "!m.Has(slot)", "true"},
 		{"P4 MOVED stays for a member's reads behind a write", moved, "!member || m.writes.has(slot)", "!member || write"},
 		{"P4 MOVED stays for a member's writes behind a read", moved, "m.Add(slot, write)\n\treturn !member", "m.Add(slot, false)\n\treturn !member"},

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // pledge is the truth about one node's or manager's promises for one chain, over all of its lives.

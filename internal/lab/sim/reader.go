@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 // maxReading bounds a node's reads in flight, and with them the linearizability check's search.

@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/notes"
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/notes"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // recall is the truth about what the managers ought to remember, against which M3 and M4 are checked.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 var regionNames = []string{"east", "north", "west"}

@@ -3,9 +3,9 @@ package sim
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // relapsing is the story of more old and empty disks than promise 1 allows for. A chain may then go on without

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 // longTerm outlasts any run, but not a clock that is an hour out.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/duty"
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/protocol/duty"
 )
 
 // replica is the chain.Host of one chain.Replica.
@@ -16,7 +16,7 @@ type replica struct {
 	*node
 	oracle  *oracle
 	logic   *chain.Replica
-	courier *courier
+	courier *carrier
 
 	// What the oracle has seen of it.
 	log         []kv.Entry // the whole log, synced or not

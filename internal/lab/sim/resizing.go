@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/plan"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // resizing is the story of an operator who, amid the faults, keeps changing replicas and min-replicas (L8).

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // witnessesFollowIn is how long after a node's death it is no longer a witness, with a margin for the change itself.

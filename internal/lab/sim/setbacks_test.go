@@ -29,8 +29,8 @@ func TestMovesWithSetbacks(t *testing.T) {
 func init() { edits = append(edits, setbackEdits...) }
 
 var setbackEdits = []edit{
-	{"S2 a copy waits at a row that cannot be read", "move/source.go", "!readable && !g.Sleep(Tick)", "!readable && g.Sleep(Tick)"},
-	{"S2 a source slows the writes on which its copy does not gain", "move/slow.go", "!gains && (g.walked || lacks > farBehindBytes)", "!gains && false"},
-	{"S10 call off a move that has no room", "plan/moveroom.go", "!n.full() && n.heard.report.Room >= bytes", "true"},
-	{"S10 call off a move that is not wanted", "plan/chains.go", "c.isTarget() && !c.Cancel && drops(c)", "false"},
+	{"S2 a copy waits at a row that cannot be read", "protocol/move/source.go", "!readable && !g.Sleep(Tick)", "!readable && g.Sleep(Tick)"},
+	{"S2 a source slows the writes on which its copy does not gain", "protocol/move/slow.go", "!gains && (g.walked || lacks > farBehindBytes)", "!gains && false"},
+	{"S10 call off a move that has no room", "protocol/plan/moveroom.go", "!n.full() && n.heard.report.Room >= bytes", "true"},
+	{"S10 call off a move that is not wanted", "protocol/plan/chains.go", "c.isTarget() && !c.Cancel && drops(c)", "false"},
 }

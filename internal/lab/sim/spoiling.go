@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // spoiling is the story of damaged logs (D4). No disk is old, so no damage may cost a committed write: a chain can only have to wait.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/plan"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // This file stages takeovers (V7) that chance alone brings about only once in thousands of seeds.

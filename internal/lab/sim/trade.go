@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // market is the clients that send TRANSFERs. Each chain has a trader, with coins and a set of skins.

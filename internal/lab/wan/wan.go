@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // Geography is some regions, and what lies between them.

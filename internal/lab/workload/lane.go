@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // A lane is one goroutine's share of the traffic. It sees each operation

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 type oneChain struct{ Store }

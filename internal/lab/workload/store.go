@@ -3,7 +3,7 @@ package workload
 import (
 	"context"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Store is the system under test. Package wire has the one for Picket.

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/kv"
 	"github.com/tallow-arcade/picket/internal/lab/workload"
 	"github.com/tallow-arcade/picket/internal/lab/workload/wire"
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 func TestHonestClusterPasses(t *testing.T) {

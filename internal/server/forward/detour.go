@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/chain"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 // TurnedAway reports whether the error means no effect, and that another node may do better.

@@ -4,7 +4,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 )
 
 // Exchange asks another node on a connection that has no other request. The reply must not be an integer.

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/resp"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 )
 
 // Router takes a write that a node makes by itself to the head of any chain. It is safe for concurrent use.

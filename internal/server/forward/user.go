@@ -3,7 +3,7 @@ package forward
 import (
 	"fmt"
 
-	"github.com/tallow-arcade/picket/internal/acl"
+	"github.com/tallow-arcade/picket/internal/command/acl"
 )
 
 // From format 9 on, a request's user may follow its note, as one word with the name and the rules.

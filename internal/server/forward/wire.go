@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/lane"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 )
 
 // A link carries RESP. Both ends number the requests, from 0 for the greeting, and each later reply

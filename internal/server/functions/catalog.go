@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/script"
+	"github.com/tallow-arcade/picket/internal/command/script"
 )
 
 const (

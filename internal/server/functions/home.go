@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/server/resp"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 const retryPause = 10 * time.Millisecond

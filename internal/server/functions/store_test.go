@@ -11,9 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/script"
+	"github.com/tallow-arcade/picket/internal/command/script"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 // flakyHome delays and loses both requests and replies. A write whose caller has given up may land much later.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/script"
+	"github.com/tallow-arcade/picket/internal/command/script"
 )
 
 // A ticket makes a load safe to send again. It is the catalog's count of edits, which the client reads first.

@@ -17,7 +17,7 @@ import (
 	"iter"
 	"sync/atomic"
 
-	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
 // State is where a call stands. All but the first two are outcomes of an attempt.

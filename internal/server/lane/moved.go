@@ -1,6 +1,6 @@
 package lane
 
-import "github.com/tallow-arcade/picket/internal/view"
+import "github.com/tallow-arcade/picket/internal/model/view"
 
 // Moved has the slots for which one connection has been given MOVED. The zero value has none, and takes no room.
 //

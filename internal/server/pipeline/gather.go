@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 )
 
 // gathering holds reads that follow each other in the input, and have not begun.

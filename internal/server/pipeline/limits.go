@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/lane"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 	"github.com/tallow-arcade/picket/internal/server/throttle"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // A connection gets a fair share of three things: the event loop's time, memory, and the disks' bandwidth (package throttle).

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/eventloop"
-	"github.com/tallow-arcade/picket/internal/resp"
 	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/server/eventloop"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 )
 
 // Blank lines, empty arrays and the rest of an oversized request are all input that never reaches Parse.

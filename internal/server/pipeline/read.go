@@ -1,10 +1,10 @@
 package pipeline
 
 import (
-	"github.com/tallow-arcade/picket/internal/chain"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/lane"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 )
 
 // step is what a local read does next. Each read tries the first, and learns from that if it needs another.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/resp"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/server/resp"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // Store is what streamed reads need of the node's store.

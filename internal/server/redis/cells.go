@@ -1,6 +1,6 @@
 package redis
 
-import "github.com/tallow-arcade/picket/internal/view"
+import "github.com/tallow-arcade/picket/internal/model/view"
 
 // picketCell replies with the ID of a key's cell.
 func (s *Session) picketCell(args [][]byte) (any, error) {

@@ -6,8 +6,8 @@ import (
 	"strconv"
 
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/server/backend"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // A reply must fit the room that the budget has for a page, which is that of the largest value.

@@ -1,8 +1,8 @@
 package redis
 
 import (
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/server/lane"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // lostWatches records the WATCHes that have failed since a connection's last transaction.

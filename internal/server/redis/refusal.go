@@ -1,8 +1,8 @@
 package redis
 
 import (
-	"github.com/tallow-arcade/picket/internal/format"
-	"github.com/tallow-arcade/picket/internal/resp"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 )
 
 // RefusalWord returns the word that starts a refusal on this connection, for a request with an ID or without.

@@ -1,7 +1,7 @@
 package redis
 
 import (
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // A stock client reads from masters, or from any replica, and asks whichever node it knows for the next map. So in a cluster that spans

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/script"
+	"github.com/tallow-arcade/picket/internal/command/script"
 )
 
 const errScriptsNeedUpgrade redisError = "ERR scripts, and reads as steps of a TXN, need format 9, as does XREAD; run `picket upgrade` once every node has this release"

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/durable"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/sys/durable"
 )
 
 // A node may give no client the address of a head that it doubts (I8). If it left that chain out of the cluster map, a tour of

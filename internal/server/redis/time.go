@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 func (s *Session) time([][]byte) (any, error) {

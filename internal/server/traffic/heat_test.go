@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 func TestChainsHaveTheRatesOfTheirSlotsAndACutBetweenThem(t *testing.T) {

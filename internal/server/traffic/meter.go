@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/acl"
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/command/acl"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Client is who is on a connection. It never changes: a login or a new name makes another.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/top"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/top"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 func TestASampleOfABusyNodeFindsBothKindsOfHog(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // A line carries messages of nine bytes: a verb, and the hash of a stream's kv key.

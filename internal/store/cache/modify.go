@@ -4,7 +4,7 @@ import (
 	"hash/crc32"
 	"unsafe"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Modify changes a key's value with one lookup, and mostly with no copy.

@@ -1,8 +1,8 @@
 package cache
 
 import (
-	"github.com/tallow-arcade/picket/internal/prefetch"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 )
 
 // Probe is a lookup in three steps: Aim, Fetch and View.

@@ -3,7 +3,7 @@ package disk
 import (
 	"encoding/binary"
 
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Checkpoint ties a chain's state in the tables to its log. It changes in the same step as that state.

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/pace"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
+	"github.com/tallow-arcade/picket/internal/sys/pace"
 )
 
 const (

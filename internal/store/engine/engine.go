@@ -21,13 +21,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/footprint"
-	"github.com/tallow-arcade/picket/internal/format"
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/record"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
-	"github.com/tallow-arcade/picket/internal/store/record"
-	"github.com/tallow-arcade/picket/internal/view"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/footprint"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // Options configure an Engine. All are required.

@@ -3,8 +3,8 @@ package engine
 import (
 	"bytes"
 
-	"github.com/tallow-arcade/picket/internal/store/record"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/record"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Gap is some fields of a stub, whose rows were in a damaged block. To read them is an error, until a Batch fills them with

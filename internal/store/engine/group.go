@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/store/record"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/record"
 )
 
 // Group yields the records whose keys start with the group, and reports whether it came to their end.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/store/record"
+	"github.com/tallow-arcade/picket/internal/model/record"
 )
 
 // The store's own tests never walk records backwards, which is when Pebble calls MergeNewer.

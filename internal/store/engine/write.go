@@ -6,9 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tallow-arcade/picket/internal/model/record"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/disk"
-	"github.com/tallow-arcade/picket/internal/store/record"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 const (

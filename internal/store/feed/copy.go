@@ -5,8 +5,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // A chain's feed travels with its snapshot to a new replica. Otherwise a reader that had

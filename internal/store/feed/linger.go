@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // A new reader starts at the entry that is next to expire, and its first page may have to wait for another chain's (F6).

@@ -1,8 +1,8 @@
 package feed
 
 import (
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Copies come one chain after another, so the order of their files is not that of their entries' ages. Each is

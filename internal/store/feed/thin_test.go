@@ -9,9 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/disk"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 func TestAFileOfOtherValuesPushesNoEntryOut(t *testing.T) {

@@ -3,9 +3,9 @@ package feed
 import (
 	"fmt"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/blob"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // Saved games are most of what is written, and the store has just put each in a blob file. Writing them

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // Leisure paces copies that repair nothing, such as those of a growing cluster, so that they take only CPU that clients do not miss.

@@ -19,7 +19,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 const (

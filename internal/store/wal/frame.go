@@ -5,9 +5,9 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/kv"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/disk"
-	"github.com/tallow-arcade/picket/internal/view"
 )
 
 // The log is a row of segment files, and a segment is a row of frames. A frame is what one sync wrote:

@@ -1,8 +1,8 @@
 package wal
 
 import (
-	"github.com/tallow-arcade/picket/internal/kv"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Lacking reports whether damage has taken entries that the tables have no effects of. The chain must

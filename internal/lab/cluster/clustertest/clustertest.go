@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/invariants"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
+	"github.com/tallow-arcade/picket/internal/sys/invariants"
 )
 
 // Patience bounds every wait. It catches a hang, and says nothing of speed.

@@ -3,7 +3,7 @@ package lanes
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/chain"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/lane"
 )
 

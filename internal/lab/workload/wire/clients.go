@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
-	"github.com/tallow-arcade/picket/internal/near"
+	"github.com/tallow-arcade/picket/internal/net/near"
 )
 
 // sharedClients is a workload.Conn for back ends that do not pipeline. Each

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
-	"github.com/tallow-arcade/picket/internal/near"
+	"github.com/tallow-arcade/picket/internal/net/near"
 )
 
 var (

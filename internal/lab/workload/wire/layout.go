@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/tallow-arcade/picket/internal/near"
-	"github.com/tallow-arcade/picket/internal/view"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/near"
 )
 
 // numberChains takes each range for a chain, though a large cluster lists neighbours with the same nodes as one. It also checks that every slot has one.

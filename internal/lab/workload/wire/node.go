@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
-	"github.com/tallow-arcade/picket/internal/near"
-	"github.com/tallow-arcade/picket/internal/wait"
+	"github.com/tallow-arcade/picket/internal/net/near"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // A node is one server process.

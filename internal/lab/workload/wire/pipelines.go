@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
-	"github.com/tallow-arcade/picket/internal/near"
+	"github.com/tallow-arcade/picket/internal/net/near"
 )
 
 // pipelines is a workload.Conn with two connections to each node that it uses.

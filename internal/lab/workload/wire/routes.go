@@ -2,7 +2,7 @@ package wire
 
 import (
 	"github.com/tallow-arcade/picket/internal/lab/workload"
-	"github.com/tallow-arcade/picket/internal/near"
+	"github.com/tallow-arcade/picket/internal/net/near"
 )
 
 // route finds a node for the operation. If there is none, it fails the operation and returns nil.

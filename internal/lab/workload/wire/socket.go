@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/tallow-arcade/picket/internal/lab/workload"
-	"github.com/tallow-arcade/picket/internal/near"
-	"github.com/tallow-arcade/picket/internal/transport"
+	"github.com/tallow-arcade/picket/internal/net/near"
+	"github.com/tallow-arcade/picket/internal/net/transport"
 )
 
 // A socket is one connection. One goroutine may send while another receives.

@@ -1,0 +1,168 @@
+// Package peer carries the replicas' messages between nodes, over two
+// connections each way for all the chains that two nodes share.
+//
+// It promises nothing: when a connection breaks or its queue is full, messages
+// are dropped, and package chain sends again what matters.
+package peer
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallow-arcade/picket/internal/model/format"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
+)
+
+// Options configure a Mesh.
+type Options struct {
+	Network transport.Network
+	Logger  *slog.Logger
+	Cluster string
+	Self    view.NodeInfo
+	// RequiredFormat, if set, returns that of the newest map.
+	RequiredFormat func() format.Level
+	// Lookup returns the address of a node as the manager last gave it, or "".
+	Lookup func(node string) string
+	// Led, if set, reports whether a leader is in touch, so that Lookup is current.
+	Led func() bool
+	// Marks, if set, returns what tells the node's managers from copies of them (I5).
+	Marks func() []string
+	// Doubted, if set, reports whether the address of a node may be another cluster's (I8).
+	Doubted func(node string) bool
+	// Believe, if set, is given the address of each node that calls and has those marks (I8).
+	Believe func(addr string)
+	// Deliver takes a message, which it must not keep. The time was read after
+	// the message had arrived.
+	Deliver func(now chain.Time, from string, m *chain.Message)
+	// Expect, if set, is first shown each group of messages, so that it can fetch the memory that they will need.
+	Expect func([]chain.Message)
+	// Refused says that nothing listens where a node should.
+	Refused func(node string)
+	Now     func() chain.Time
+}
+
+// Mesh is one node's links to the others. It connects only to those that it has something to say to.
+type Mesh struct {
+	Options
+	ctx context.Context
+	// peers has the links by node. Every message looks here, so the map never changes, and is replaced under adding.
+	peers  atomic.Pointer[map[string]links]
+	adding sync.Mutex
+	// heardAt has a move for each node that has connected from another address than the map's, while no manager led (I4).
+	heardAt sync.Map
+	// failingAt has the address of each node whose last dial failed.
+	failingAt sync.Map
+
+	// These links have messages to flush. A patient link has only such as mayWait.
+	urgent, patient linkSet
+	holding         atomic.Bool
+	packed          atomic.Bool // see SetFormat
+}
+
+// NewMesh returns a Mesh that lasts until ctx ends.
+func NewMesh(ctx context.Context, options Options) *Mesh {
+	m := &Mesh{Options: options, ctx: ctx}
+	m.peers.Store(&map[string]links{})
+	return m
+}
+
+// SetFormat gives the level at which the cluster works, and so what every peer can read (U1).
+func (m *Mesh) SetFormat(level format.Level) { m.packed.Store(level >= format.Nine) }
+
+// links are those to one node. Lease messages have their own: behind a long
+// queue of entries they would make a busy node seem dead (M2). So do probes, or that queue
+// would pass for a jam (M10). Theirs is connected only after a chain has stood still.
+type links struct{ leases, probes, rest *link }
+
+func isLease(m *chain.Message) bool {
+	return m.Kind == chain.Ask || m.Kind == chain.Grant || m.IsForPair()
+}
+
+// Send queues a message until the next Flush. It never blocks.
+func (m *Mesh) Send(node string, message *chain.Message) {
+	to, ok := (*m.peers.Load())[node]
+	if !ok {
+		to = m.addPeer(node)
+	}
+	switch {
+	case message.IsProbe():
+		to.probes.enqueue(message)
+	case isLease(message):
+		to.leases.enqueue(message)
+	default:
+		to.rest.enqueue(message)
+	}
+}
+
+func (m *Mesh) addPeer(node string) links {
+	m.adding.Lock()
+	defer m.adding.Unlock()
+	peers := maps.Clone(*m.peers.Load())
+	if _, ok := peers[node]; !ok {
+		peers[node] = links{newLink(m, node), newLink(m, node), newLink(m, node)}
+		m.peers.Store(&peers)
+	}
+	return peers[node]
+}
+
+// Flush starts the queued messages on their way. Whoever has a batch of events
+// calls it after the last: a system call costs far more than a message does.
+func (m *Mesh) Flush() {
+	m.urgent.flush()
+	if !m.holding.Load() {
+		m.patient.flush()
+	}
+}
+
+// FlushDue reports whether Flush would send anything.
+func (m *Mesh) FlushDue() bool {
+	return m.urgent.size.Load() > 0 || !m.holding.Load() && m.patient.size.Load() > 0
+}
+
+// Hold sends all that is queued, and says whether to hold messages back from now on. While it is on, Flush
+// leaves entries, durable marks and commit points in their queues, unless an urgent message goes the same way.
+func (m *Mesh) Hold(on bool) {
+	m.holding.Store(on)
+	m.urgent.flush()
+	m.patient.flush()
+}
+
+// mayWait reports whether a message is part of the steady flow of writes. Reads, leases and
+// changes of view wait for the other messages, so those are never held back.
+func mayWait(m *chain.Message) bool {
+	return (m.Kind == chain.Append || m.Kind == chain.Commit) && !m.Opening
+}
+
+// linkSet is a list of links to flush.
+type linkSet struct {
+	size  atomic.Int32 // spares most calls of flush the lock
+	mu    sync.Mutex
+	links []*link
+}
+
+func (s *linkSet) add(l *link) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.links = append(s.links, l)
+	s.size.Add(1)
+}
+
+// flush leaves alone the links that are added meanwhile, or on a busy node it might never end.
+func (s *linkSet) flush() {
+	if s.size.Load() == 0 {
+		return
+	}
+	s.mu.Lock()
+	links := append(make([]*link, 0, 8), s.links...)
+	s.links = s.links[:0]
+	s.size.Store(0)
+	s.mu.Unlock()
+	for _, l := range links {
+		l.flush()
+	}
+}

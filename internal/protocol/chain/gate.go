@@ -1,0 +1,216 @@
+package chain
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/sys/prefetch"
+)
+
+// Gate lets clean reads through without entering the Replica, so that they
+// never queue behind a write. Admit and Confirm are safe for concurrent use.
+//
+// Reads see only the applied state. That state is current for a key unless an
+// entry that touches the key may have committed and is not yet applied. CRAQ
+// calls a key dirty from when such an entry arrives. But no entry commits before
+// this member has passed the durable mark for it (W3), so the key is dirty only
+// from then on, and reads do not wait for the disks of the members upstream.
+//
+// A hot key is dirty all the time, but its reads need not all wait. One answer from
+// the tail serves every read that had arrived before the question was sent (R3), so
+// the rest of a client's pipeline passes the gate once its first read has been answered.
+// While the tail stands still, an answer serves the reads that arrive later too (R6).
+type Gate struct {
+	// generation numbers the periods in which this replica has served reads, and is 0 between them.
+	// A read's Ticket is the generation that admitted it, so Confirm can tell if that period has ended (R5).
+	generation atomic.Uint64
+	served     atomic.Uint32 // see Served
+	leaseEnds  atomic.Int64
+	paired     atomic.Pointer[pairedLease] // may outlast leaseEnds
+	applied    atomic.Uint64
+	passed     atomic.Uint64 // the highest mark passed in any view of this generation
+	// currentAsOf is a time such that all that commits before it is applied here. In a standstill it is in the future.
+	currentAsOf atomic.Int64
+
+	// dirtyReads counts those since the last question, for the tail to decide on a standstill.
+	dirtyReads      atomic.Uint32
+	tailStandsStill atomic.Bool
+
+	// sealedTag is set while that hash tag alone is being restored (B3).
+	sealedTag atomic.Pointer[kv.TagHash]
+
+	stranded    atomic.Int64 // see Stranded
+	failingOver atomic.Bool
+	headLostAt  atomic.Int64 // 0 unless another member is the head, and is silent
+	warmMate    atomic.Pointer[string]
+
+	generations uint64 // how many there have been
+
+	// touched is the dirty set, as a hash table without locks. Each place holds the sequence number of
+	// the newest passed entry that touches a key, above a tag made of tagBits more of that key's hash.
+	// Nothing needs clearing, since a key is clean once applied has reached that number. A key may take any place
+	// of its bucket. If those are all dirty, one gets anyTag, which matches every key: a clean key may wait, but no dirty key gets through.
+	touched [512]atomic.Uint64
+}
+
+const (
+	tagBits = 16
+	tagMask = 1<<tagBits - 1
+	anyTag  = 0
+	// With one place to a bucket, the writes that are on their way between regions would send over 1% of clean reads to the Replica.
+	bucketSize = 4
+)
+
+// FailingOver reports whether the chain has lost a member, so that a read which
+// is waiting may have to wait for a lease to run out.
+func (g *Gate) FailingOver() bool { return g.failingOver.Load() }
+
+// HeadLost reports whether the head has fallen silent, and if so when. A write
+// that is passed on to it now would most likely end in doubt.
+func (g *Gate) HeadLost() (at Time, lost bool) {
+	at = Time(g.headLostAt.Load())
+	return at, at != 0
+}
+
+// Admit lets a read go ahead if its keys (nil for any key) are clean, or if the state
+// has caught up with the time at which it arrived. For that time, see Read.Arrived.
+// If it does not, the caller turns to Replica.Await.
+func (g *Gate) Admit(keys [][]byte, arrived Time) (Ticket, bool) {
+	generation := g.generation.Load()
+	switch {
+	case g.isSealedTo(keys):
+		return Ticket(generation), false
+	case g.passed.Load() <= g.applied.Load(): // No key is dirty.
+	case uint64(g.newest(keys)) <= g.applied.Load(): // These keys are clean.
+	case int64(arrived) < g.currentAsOf.Load(): // An answer from the tail covers the read (R3, R6).
+		g.countDirtyRead()
+	default:
+		return Ticket(generation), false
+	}
+	return Ticket(generation), generation != 0
+}
+
+func (g *Gate) isSealedTo(keys [][]byte) bool {
+	tag := g.sealedTag.Load()
+	return tag != nil && (keys == nil || slices.ContainsFunc(keys, tag.Has))
+}
+
+// countDirtyRead stops at a count that is plenty, so that the cores which serve a hot key do not contend for it.
+func (g *Gate) countDirtyRead() {
+	const plenty = 2048
+	if g.dirtyReads.Load() < plenty {
+		g.dirtyReads.Add(1)
+	}
+}
+
+// TailStandsStill reports whether the last answer promised a standstill. If so, the next will most
+// likely come unasked, and admit all the reads that have arrived by then (R6).
+func (g *Gate) TailStandsStill() bool { return g.tailStandsStill.Load() }
+
+// Confirm reports whether an admitted read may be answered: the lease must still hold, and the replica
+// must have served throughout. It comes after the read, with a fresh reading of the clock (R1).
+func (g *Gate) Confirm(now Time, ticket Ticket) bool {
+	leased := int64(now) < g.leaseEnds.Load() || g.paired.Load().holds(now)
+	return leased && g.generation.Load() == uint64(ticket)
+}
+
+// newest returns the last entry that touches the keys and may have committed.
+func (g *Gate) newest(keys [][]byte) view.Seq {
+	if keys == nil {
+		return view.Seq(g.passed.Load())
+	}
+	var newest uint64
+	for _, key := range keys {
+		bucket, tag := g.bucket(xxhash.Sum64(key))
+		for i := range bucket {
+			if t := bucket[i].Load(); t&tagMask == tag || t&tagMask == anyTag {
+				newest = max(newest, t>>tagBits)
+			}
+		}
+	}
+	return view.Seq(newest)
+}
+
+func (g *Gate) bucket(hash uint64) (bucket *[bucketSize]atomic.Uint64, tag uint64) {
+	return (*[bucketSize]atomic.Uint64)(g.touched[hash*bucketSize%uint64(len(g.touched)):]), hash >> (64 - tagBits)
+}
+
+func (g *Gate) touch(hash uint64, seq view.Seq) {
+	bucket, tag := g.bucket(hash)
+	for i := range bucket {
+		if t := bucket[i].Load(); t&tagMask == tag || t>>tagBits <= g.applied.Load() {
+			bucket[i].Store(uint64(seq)<<tagBits | tag)
+			return
+		}
+	}
+	bucket[0].Store(uint64(seq)<<tagBits | anyTag)
+}
+
+// pass makes dirty the keys of the entries up to the durable mark. It must come before
+// the mark leaves this member, since from then on the tail may commit those entries.
+func (g *Gate) pass(l *log, mark view.Seq) {
+	passed := max(view.Seq(g.passed.Load()), l.applied.Seq)
+	if mark <= passed {
+		return
+	}
+	for _, e := range l.between(passed, mark) {
+		if isHuge(e) || releases(e) {
+			for i := range g.touched {
+				g.touched[i].Store(uint64(e.Seq)<<tagBits | anyTag)
+			}
+			continue
+		}
+		if carriesRows(e) {
+			g.touchShared(e)
+		} else {
+			g.touchKeys(e)
+		}
+	}
+	g.passed.Store(uint64(mark))
+}
+
+// touchKeys asks for the places of all of an entry's keys before it changes the first, and so waits for memory once.
+func (g *Gate) touchKeys(e kv.Entry) {
+	hashes := make([]uint64, 0, 16)
+	for op := range e.Effects.Ops() {
+		if hash := xxhash.Sum64(op.Key); len(hashes) == 0 || hash != hashes[len(hashes)-1] {
+			bucket, _ := g.bucket(hash)
+			prefetch.Line(&bucket[0])
+			hashes = append(hashes, hash)
+		}
+	}
+	for _, hash := range hashes {
+		g.touch(hash, e.Seq)
+	}
+}
+
+func (g *Gate) open() {
+	if g.generation.Load() == 0 {
+		g.generations++
+		g.generation.Store(g.generations)
+	}
+}
+
+// renew voids every ticket, and leaves the gate open if it was.
+func (g *Gate) renew() {
+	if g.generation.Load() != 0 {
+		g.generations++
+		g.generation.Store(g.generations)
+	}
+}
+
+// close voids every ticket (R5), and forgets entries that may now be cut.
+func (g *Gate) close(applied view.Seq) {
+	g.generation.Store(0)
+	for i := range g.touched {
+		if g.touched[i].Load() != 0 {
+			g.touched[i].Store(0)
+		}
+	}
+	g.passed.Store(0)
+	g.applied.Store(uint64(applied))
+}

@@ -1,0 +1,39 @@
+package lineage
+
+import (
+	"testing"
+
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
+)
+
+// The model has no rebuild and forgets no gap, and its map is never stale.
+func TestACopyInDoubtGivesWayOnlyToAMemberFromAfterTheDoubt(t *testing.T) { // C7
+	forked := view.Assignment{View: view.View{Number: 7, Members: []view.Member{{Node: "member", Since: 5}}}, Forked: 5}
+	forgot := view.Assignment{View: forked.View, Gaps: []view.Gap{{GivenUp: true, Forgot: 5}}}
+	for _, a := range []view.Assignment{forked, forgot} {
+		for _, test := range []struct {
+			own, peers uint8 // the views in which their logs end
+			node       string
+			lacking    bool
+			want       Action
+		}{
+			{4, 5, "member", false, SetAllAside},
+			{4, 5, "member", true, Wait},
+			{4, 5, "learner", false, Wait},
+			{4, 8, "member", false, Wait}, // beyond the map
+			{4, 4, "member", false, Keep},
+			{5, 5, "member", false, Keep},
+			{5, 8, "member", false, Wait},
+		} {
+			d := disk{log: line{test.own, test.own, test.own}, lost: [maxEntries]bool{1: true}}
+			tip := view.Position{View: view.Number(test.peers), Seq: 9}
+			v := Mend(PastOf(&a), Copy{Tip: d.log.tip(), Log: d}).Settle(func(view.Position) ([]kv.Entry, []Peer) {
+				return nil, []Peer{{Node: test.node, Tip: tip, Reach: tip, Lacking: test.lacking}}
+			})
+			if v.Action != test.want || v.Action == SetAllAside && (len(v.Aside) != 1 || len(v.Unread) != 1) {
+				t.Errorf("%+v, forked at %d: %+v", test, a.Forked, v)
+			}
+		}
+	}
+}
