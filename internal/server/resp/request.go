@@ -6,9 +6,9 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
@@ -333,9 +333,13 @@ func (r *RequestReader) skipRequest() error {
 
 // AppendRequest encodes a request.
 func AppendRequest(out []byte, words [][]byte) []byte {
-	out = command.AppendArray(out, len(words))
+	out = appendHeader(out, '*', len(words))
 	for _, word := range words {
-		out = command.AppendBulk(out, word)
+		out = append(append(appendHeader(out, '$', len(word)), word...), "\r\n"...)
 	}
 	return out
+}
+
+func appendHeader(out []byte, kind byte, n int) []byte {
+	return append(strconv.AppendInt(append(out, kind), int64(n), 10), "\r\n"...)
 }
