@@ -24,7 +24,7 @@ type Range struct {
 }
 
 // Known is the levels at which this release can work in a cluster.
-var Known = Range{Oldest: 8, Newest: 10}
+var Known = Range{Oldest: 8, Newest: 11}
 
 // FirstStored is the oldest level of folder that this release opens. It marks such a folder with Known.Oldest (U4).
 // Lower numbers were those of the releases that had no levels.
@@ -37,6 +37,10 @@ const Nine Level = 9
 // Ten is the one level of all that this release adds to messages and files, and of all that it applies
 // from the log in another way than the release of format 9.
 const Ten Level = 10
+
+// Eleven is the one level of all that this release adds to messages and files. Below it, a process writes and sends
+// only what a release of format 10 understands, so that the cluster can be rolled back.
+const Eleven Level = 11
 
 // Backups is the newest level that changed what an operator's command and a node send each other. A command
 // that knows it is still let in, so that an archive goes on through `picket upgrade` (U3).
