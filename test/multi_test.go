@@ -23,7 +23,6 @@ import (
 //ci:long
 func TestStockClientsUseMultiWatchAndStreams(t *testing.T) {
 	t.Parallel()
-	const want = "2 700 1 -300"
 	c := clustertest.Start(t, cluster.Config{})
 	for name, buy := range map[string]func(t *testing.T, mode, addr, player string) string{
 		"go-redis2":  watchWithGoRedis(2),
@@ -35,7 +34,10 @@ func TestStockClientsUseMultiWatchAndStreams(t *testing.T) {
 	} {
 		for _, mode := range []string{"cluster", "single"} {
 			t.Run(name+" "+mode, func(t *testing.T) {
-				player := "{" + name + "-" + mode + "}"
+				player, want := "{"+name+"-"+mode+"}", "2 700 1 -300"
+				if name == "ioredis" { // Its WATCH is refused, so it pays with none.
+					want = "0 700 1 -300"
+				}
 				members, err := c.Members(clustertest.Context(t), player)
 				must(t, err)
 				if got := strings.TrimSpace(buy(t, mode, members[1].Addr, player)); got != want { // It is not the head.
@@ -44,6 +46,15 @@ func TestStockClientsUseMultiWatchAndStreams(t *testing.T) {
 				expectOnEveryReplica(t, c, player+":wallet", "700")
 			})
 		}
+	}
+
+	for _, mode := range []string{"cluster", "single"} {
+		t.Run("glide "+mode+" gets no WATCH", func(t *testing.T) {
+			said := watchWithScript("node", "clients/nowatch.js")(t, mode, c.NodeAddrs()[0], "glide-"+mode)
+			if !strings.Contains(said, "use a TXN") || !strings.Contains(said, "a WATCH on this connection has failed") {
+				t.Errorf("its WATCH and EXEC got %q", said)
+			}
+		})
 	}
 
 	t.Run("a new head aborts", func(t *testing.T) {

@@ -226,3 +226,15 @@ func TestASessionsOwnRepliesAreNotSentToTheHead(t *testing.T) {
 		client.send("WATCH b", "MULTI", "PING", "EXEC").want("+OK", "+OK", queued, "*1 +PONG")
 	})
 }
+
+func TestALibraryThatCanLoseAWatchGetsNone(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		for _, library := range []string{"GlideJS", "GlidePy", "ioredis", "ioredis(shop)"} {
+			client := c.connect("a").send("CLIENT SETINFO LIB-NAME " + library).want("+OK")
+			client.send("WATCH b", "MULTI", "SET b 1", "EXEC", "GET b").want("-ERR ...", "+OK", "+QUEUED", unwatched, "$-1")
+			client.send("MULTI", "SET f 1", "EXEC").want("+OK", "+QUEUED", "*1 +OK")
+		}
+		client := c.connect("a").send("CLIENT SETINFO LIB-NAME node-redis").want("+OK")
+		client.send("WATCH b", "MULTI", "SET b 1", "EXEC").want("+OK", "+OK", "+QUEUED", "*1 +OK")
+	})
+}

@@ -20,12 +20,9 @@ async function meddleOnce() {
 async function withIoredis() {
   const store = mode === "cluster" ? new Cluster([{ host, port: Number(port) }]) : new Redis(Number(port), host);
   assert.deepEqual(await store.multi().set(wallet, 1000).incrby(wallet, 0).exec(), [[null, "OK"], [null, 1000]]);
-  for (let replies = null; replies === null; ) {
-    await store.watch(wallet);
-    const coins = await store.get(wallet);
-    await meddleOnce();
-    replies = await store.multi().set(wallet, coins - 300).xadd(ledger, "*", "coins", -300).exec();
-  }
+  await assert.rejects(store.watch(wallet), /use a TXN/); // It would lose a WATCH at a reconnect.
+  await assert.rejects(store.multi().set(wallet, 0).exec(), /a WATCH on this connection has failed/);
+  await store.multi().set(wallet, 700).xadd(ledger, "*", "coins", -300).exec();
   const [[, [, coins]]] = await store.xrevrange(ledger, "+", "-", "COUNT", 5);
   console.log(tries, await store.get(wallet), await store.xlen(ledger), coins);
   store.disconnect();

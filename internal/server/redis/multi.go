@@ -178,6 +178,9 @@ func (s *Session) watch(keys [][]byte) (any, error) {
 }
 
 func (s *Session) submitWatch(t *transaction, slot view.Slot, keys [][]byte) (err error) {
+	if err := s.refuseWatch(); err != nil {
+		return err
+	}
 	if s.node.Chains() == 0 {
 		return backend.ErrNoMap
 	}
