@@ -13,7 +13,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
-	"github.com/tallow-arcade/picket/internal/server/redis"
 )
 
 func TestWritesAndReadsOfASlotShareOneCommit(t *testing.T) {
@@ -422,44 +421,12 @@ func TestDirectNeverForwards(t *testing.T) {
 		c.connect("d").send("PICKET DIRECT", "SET b 1", "GET b").want("+OK", moved, moved)
 		// Having asked for the map does not make one MOVED spread to the requests after it.
 		follower := c.connect("b").send("PICKET DIRECT", "CLUSTER SLOTS").want("+OK", "*2...")
-		for range 2 * redis.MovedAfter {
+		for range 3 {
 			follower.send("SET b 1").want(moved)
 			follower.send("GET b").want("$-1")
 		}
 		c.chains[0].setMembers("b", "c")
 		c.connect("a").send("PICKET DIRECT", "SET b 1", "GET b").want("+OK", "-UNAVAILABLE...", "-UNAVAILABLE...")
-	})
-}
-
-func TestOnlyClientsThatFollowTheMapAreMoved(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		plain, follower := c.connect("a"), c.connect("a").send("CLUSTER SLOTS").want("*2...")
-		c.chains[0].setMembers("b", "c", "a")
-		c.tell("a")
-		for range 2 * redis.MovedAfter {
-			plain.send("SET b 1").want("+OK")
-		}
-		follower.send("SET b 2", "SET b 3").want("+OK", "+OK")
-		moved := "-MOVED 3300 b:7000"
-		follower.send("SET b 4").want(moved)
-		follower.send("GET b", "SET f 1").want(moved, "+OK") // The read must not overtake the write.
-		time.Sleep(redis.MovedEvery)
-		follower.send("SET b 5").want(moved)
-	})
-}
-
-func TestADrainingNodeMovesItsClients(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		plain, follower := c.connect("a"), c.connect("a").send("READONLY").want("+OK")
-		c.chains[0].setMembers("b", "c")
-		c.chains[1].setMembers("b", "c")
-		c.tell("a", "b", "c")
-		var draining sync.WaitGroup
-		draining.Go(func() { c.nodes["a"].server.Drain(t.Context()) })
-		synctest.Wait()
-		follower.send("GET b", "SET f 1").want("-MOVED...", "-MOVED...")
-		plain.send("SET b 1").want("-MOVED...").send("SET f 1").want("+OK")
-		draining.Wait()
 	})
 }
 

@@ -1,25 +1,74 @@
 package server
 
 import (
+	"net"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
-// A library would send the whole pipeline again if its connection ended, and has few redirections to spend.
-func TestAConnectionGoesOnWhenAMovedSlotsHeadComesBack(t *testing.T) {
+// The head may come back amid a pipeline, and a later write would then pass one that had been sent elsewhere.
+func TestANodeThatStaysForwardsAndNeverSaysMoved(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
-		client := c.connect("a").send("CLUSTER SLOTS").want("*2...")
-		c.chains[0].setMembers("b", "c", "a")
-		c.tell("a")
-		client.send("SET b 1").want("-MOVED 3300 b:7000")
-		c.chains[0].setMembers("a", "b", "c")
-		c.tell("a")
-		for range 10 {
-			time.Sleep(time.Millisecond)
-			client.send("SET b 2", "GET b", "SET f 1").want("+OK", "$1 2", "+OK")
+		client := c.connect("a").send("CLUSTER SLOTS", "READONLY").want("*2...", "+OK")
+		for _, members := range [][]string{{"b", "c", "a"}, {"b", "c"}, {"a", "b", "c"}} {
+			c.chains[0].setMembers(members...)
+			c.tell("a", "b", "c")
+			for range 150 {
+				time.Sleep(100 * time.Millisecond)
+				client.send("SET b 1").want("+OK").send("GET b").want("$1 1")
+			}
 		}
+	})
+}
+
+func TestAMovedSlotStaysMovedToTheSameNode(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const moved = "-MOVED 3300 b:7000"
+		client := c.connect("a").send("CLUSTER SLOTS").want("*2...")
+		whileDraining(t, c, func() {
+			client.send("GET b").want(moved)
+			for _, members := range [][]string{{"c", "b"}, {"b", "c", "a"}, {"a", "b", "c"}} {
+				c.chains[0].setMembers(members...)
+				c.tell("a", "b", "c")
+				client.send("GET b", longSave, "MULTI", "SET b 2", "EXEC").want(moved, moved, "+OK", moved, "-EXECABORT...")
+			}
+		})
+		c.connect("a").send("GET b").want("$-1")
+	})
+}
+
+// phpredis says nothing of itself, and learns one slot from each MOVED.
+func TestAStoppingNodeMovesEverySlotOfAClientThatAMapMayHaveLed(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		silent, follower := c.connect("a"), c.connect("a").send("READONLY").want("+OK")
+		whileDraining(t, c, func() {
+			silent.send("SET b 1").want("-MOVED...").send("GET f").want("-MOVED...")
+			follower.send("GET a", "SET b 1").want("-MOVED...", "-MOVED...")
+		})
+	})
+}
+
+// Node a has never been the master of the key "a".
+func TestAStoppingNodeServesAClientThatHasNoMap(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		plain := c.connect("a")
+		whileDraining(t, c, func() {
+			plain.send("SET b 1", "SET a 1", "SET f 1", "SET b 2").want("-MOVED...", "+OK", "+OK", "-MOVED...")
+		})
+	})
+}
+
+// StackExchange.Redis would follow a MOVED to the same port, and fail at the second.
+func TestAStoppingReplicaServesToTheEnd(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		socket, theirs := net.Pipe()
+		go c.nodes["a"].server.serve(theirs, view.ReplicaPort)
+		client := newClient(t, socket).send("READONLY", "CLUSTER SLOTS").want("+OK", "*2...")
+		whileDraining(t, c, func() { client.send("GET a", "SET b 1", "GET b").want("$-1", "+OK", "$1 1") })
 	})
 }
 
@@ -28,6 +77,7 @@ func whileDraining(t *testing.T, c *cluster, story func()) {
 	c.chains[0].setMembers("b", "c")
 	c.chains[1].setMembers("b", "c")
 	c.tell("a", "b", "c")
+	c.nodes["a"].Map().Chain(0).FormerHeads = []string{"a"}
 	var draining sync.WaitGroup
 	draining.Go(func() { c.nodes["a"].server.Drain(t.Context()) })
 	synctest.Wait()
@@ -41,7 +91,10 @@ func TestNoWatchedTransactionPassesAMovedWrite(t *testing.T) {
 		client, other := c.connect("a").send("READONLY").want("+OK"), c.connect("a")
 		whileDraining(t, c, func() {
 			client.send("SET b 1", "WATCH b", "MULTI", "SET b 2", "EXEC").want(moved, moved, "+OK", moved, "-EXECABORT...")
-			other.send("SET b 1").want(moved).send("WATCH f", "SET b 2").want("+OK", moved)
+			other.send("SET b 1").want(moved)
+			c.chains[1].setMembers("a", "b", "c")
+			c.tell("a", "b", "c")
+			other.send("WATCH a", "SET b 2").want("+OK", moved)
 		})
 		c.connect("b").send("GET b").want("$-1")
 	})
@@ -73,7 +126,7 @@ func TestAMovedWatchDoomsOnlyATransactionOfItsSlot(t *testing.T) {
 			client.send("WATCH b").want(moved)
 			c.chains[0].setMembers("a", "b", "c")
 			c.tell("a", "b", "c")
-			client.send("MULTI", "INCR b", "EXEC").want("+OK", "+QUEUED", unwatched)
+			client.send("MULTI", "INCR b", "EXEC").want("+OK", moved, "-EXECABORT...")
 		})
 		c.connect("b").send("GET b").want("$-1")
 	})

@@ -136,6 +136,7 @@ func TestAWatchedExecThatCannotRunIsAborted(t *testing.T) {
 func TestNoMovedComesBetweenAWatchAndItsExec(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		client := c.connect("d").send("READONLY").want("+OK").send("WATCH b").want("+OK")
+		c.nodes["d"].server.commands.Draining.Store(true)
 		client.send("GET b").want("$-1").send("MULTI").want("+OK").send("SET b 1").want("+QUEUED").send("EXEC").want("*1 +OK")
 		client.send("GET b").want("-MOVED...")
 	})

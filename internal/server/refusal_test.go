@@ -1,7 +1,6 @@
 package server
 
 import (
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
-	"github.com/tallow-arcade/picket/internal/server/redis"
 )
 
 // refused is the start of a refusal that no client library sends again by itself.
@@ -104,38 +102,6 @@ func TestANodeWithNoMapGoesByItsFoldersFormat(t *testing.T) {
 	}
 }
 
-func TestASlotStaysMovedUntilItIsThisNodesAgain(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		const moved = "-MOVED 3300 b:7000"
-		client := c.connect("a").send("CLUSTER SLOTS").want("*2...")
-		c.chains[0].setMembers("b", "c", "a")
-		c.tell("a")
-		client.send("SET b 1").want(moved)
-		for _, pause := range []time.Duration{0, redis.MovedEvery, time.Hour} {
-			time.Sleep(pause)
-			client.send("GET b", longSave, "SET f 1", "MULTI", "SET b 2", "EXEC").want(moved, moved, "+OK", "+OK", moved, "-EXECABORT...")
-		}
-		c.connect("a").send("GET b").want("$-1")
-		c.chains[0].setMembers("a", "b", "c")
-		c.tell("a")
-		client.send("SET b 4", "GET b").want("+OK", "$1 4")
-	})
-}
-
-func TestAMovedReadIsServedOnceTheNodeIsAMemberUnlessAWriteWasMovedToo(t *testing.T) {
-	for between, want := range map[string]string{"GET b": "$-1", "SET b 1": "-MOVED..."} {
-		simulate(t, func(t *testing.T, c *cluster) {
-			client := c.connect("a").send("CLUSTER SLOTS").want("*2...")
-			c.chains[0].setMembers("b", "c")
-			c.tell("a")
-			client.send("GET b").want("-MOVED...").send(between).want("-MOVED...")
-			c.chains[0].setMembers("b", "c", "a")
-			c.tell("a")
-			client.send("GET b").want(want)
-		})
-	}
-}
-
 func TestNoDirectWritePassesOneThatIsMoved(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.nodes["b"].replicas[0] = &overtaken{Replica: c.nodes["a"].replicas[0]}
@@ -190,26 +156,6 @@ func TestAReadIsNotTriedAgainOnceAWriteBehindItMayHaveRun(t *testing.T) {
 		a.cut(true)
 		client.want("-INDOUBT...", refused, "-INDOUBT...", refused)
 		client.send("SET b 3").want("+OK")
-	})
-}
-
-// valkey-glide and Lettuce keep one list of replicas for each master, so they read a chain from members of its head's other chains.
-// No fresh map would change that, and a MOVED that stayed would double those reads for as long as the connection lives.
-func TestAReplicaServesTheReadsOfAllItsMastersChains(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		socket, theirs := net.Pipe()
-		go c.nodes["d"].server.serve(theirs, view.ReplicaPort)
-		client := newClient(t, socket).send("READONLY").want("+OK")
-		client.send("GET b").want("-MOVED...").send("GET b").want("-MOVED...")
-
-		c.chains[1].setMembers("a", "d")
-		c.tell("a", "b", "c", "d")
-		for range 2 * redis.MovedAfter {
-			time.Sleep(redis.MovedEvery)
-			client.send("GET b").want("$-1")
-		}
-		client.send("SET b 1", "GET b").want("-MOVED...", "-MOVED...")
-		c.connect("d").send("READONLY").want("+OK").send("GET b").want("-MOVED...") // It has taken the node for a master.
 	})
 }
 

@@ -17,9 +17,10 @@ func init() {
 		{"P3 lift the fence for a new start", lane, "l.fence.Store(false)", ""},
 		{"P3 stop the calls that are on their way", stops, "return !s.newer[key] && !s.older[key]", "return true"},
 		{"P4 a refusal has a word that no library retries", "protocol/chain/request.go", `"UNAVAILABLE " + string(t)`, `"TRYAGAIN " + string(t)`},
-		{"P4 MOVED stays", moved, "!m.Has(slot)", "true"},
-		{"P4 MOVED stays for a member's reads behind a write", moved, "!member || m.writes.has(slot)", "!member || write"},
-		{"P4 MOVED stays for a member's writes behind a read", moved, "m.Add(slot, write)\n\treturn !member", "m.Add(slot, false)\n\treturn !member"},
-		{"P4 MOVED ends at the head", moved, "if head {", "if false {"},
+		{"P4 only a stopping node says MOVED", moved, "if !stopping {", "if false {"},
+		{"P4 MOVED stays", moved, "earlier != nil {", "false {"},
+		{"P4 MOVED stays when the head comes back", moved, "earlier != nil {", "earlier != nil && command.Redirect != nil {"},
+		{"P4 MOVED stays for a client with no map", moved, "earlier != nil {", "earlier != nil && (command.Redirect == nil || command.ByMap) {"},
+		{"P4 MOVED goes on naming one node", moved, "return earlier", "return map[bool]error{true: earlier, false: command.Redirect}[command.Redirect == nil]"},
 	}...)
 }

@@ -2,43 +2,41 @@ package lane
 
 import "github.com/tallow-arcade/picket/internal/model/view"
 
-// Moved has the slots for which one connection has been given MOVED. The zero value has none, and takes no room.
+// Moved decides which of one connection's commands get MOVED (P4). The zero value is a new connection's.
 //
-// A client sends such a command again by itself, elsewhere, after the rest of its pipeline. The node cannot know where a
-// pipeline ends. So, as in Redis, the slot's later commands get MOVED too, until this node is where they belong (P4).
-type Moved struct{ commands, writes *slots }
-
-type slots [view.SlotCount / 64]uint64
-
-func (s *slots) has(slot view.Slot) bool { return s[slot/64]&(1<<(slot%64)) != 0 }
-func (s *slots) add(slot view.Slot)      { s[slot/64] |= 1 << (slot % 64) }
-func (s *slots) remove(slot view.Slot)   { s[slot/64] &^= 1 << (slot % 64) }
-
-// Add must follow a slot's first MOVED.
-func (m *Moved) Add(slot view.Slot, write bool) {
-	if m.commands == nil {
-		m.commands, m.writes = new(slots), new(slots)
-	}
-	m.commands.add(slot)
-	if write {
-		m.writes.add(slot)
-	}
+// A client sends such a command again by itself, after the rest of its pipeline, and no node can know where a pipeline
+// ends. So a slot's first MOVED binds the connection for good. Only a node that is stopping can afford that.
+type Moved struct {
+	given map[view.Slot]error
+	// mapless says that the client has sent a command which no map would have led here, so it may not know MOVED.
+	mapless bool
 }
 
-// Has reports whether the slot has been given MOVED.
-func (m *Moved) Has(slot view.Slot) bool { return m.commands != nil && m.commands.has(slot) }
+// Misrouted describes a command that another node should serve. The zero value is for one that belongs where it is.
+type Misrouted struct {
+	Redirect error // the MOVED that names that node
+	ByMap    bool  // Some map may have led its client here.
+}
 
-// Stays reports whether a command must get MOVED for the sake of an earlier one, given this node's place in the slot's chain.
-// A member that is not the head may serve reads again, unless they could miss a write that it has sent elsewhere.
-func (m *Moved) Stays(slot view.Slot, write, head, member bool) bool {
-	if !m.Has(slot) {
-		return false
+// Check returns the MOVED that a command gets in place of running, or nil. It calls look only if the node is stopping.
+func (m *Moved) Check(slot view.Slot, stopping bool, look func() Misrouted) error {
+	if !stopping {
+		return nil
 	}
-	if head {
-		m.commands.remove(slot)
-		m.writes.remove(slot)
-		return false
+	command := look()
+	if earlier := m.given[slot]; earlier != nil { // It names the same node, or a client would send to two at once.
+		return earlier
 	}
-	m.Add(slot, write)
-	return !member || m.writes.has(slot)
+	if command.Redirect == nil {
+		return nil
+	}
+	m.mapless = m.mapless || !command.ByMap
+	if m.mapless {
+		return nil
+	}
+	if m.given == nil {
+		m.given = map[view.Slot]error{}
+	}
+	m.given[slot] = command.Redirect
+	return command.Redirect
 }

@@ -16,15 +16,14 @@ const (
 	stoppingEvery = 50 * time.Millisecond
 )
 
-// MovedWatch is Moved for a WATCH. Only a draining node gives that a hint.
+// MovedWatch is Moved for a WATCH.
 func (s *Session) MovedWatch(request *command.Request, now time.Duration) error {
-	draining := s.node.Draining.Load()
-	if draining && !s.watching() && s.isGoRedis() {
+	if s.node.Draining.Load() && !s.watching() && s.isGoRedis() {
 		if host, _, _ := net.SplitHostPort(s.conn.Remote.String()); s.node.warned.isDue(host, now) {
 			return errStopping
 		}
 	}
-	return s.Moved(request, draining, now)
+	return s.Moved(request)
 }
 
 func (s *Session) isGoRedis() bool { return strings.HasPrefix(s.library, "go-redis") }

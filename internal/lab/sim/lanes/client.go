@@ -16,7 +16,7 @@ type command struct {
 	number int
 	write  bool
 
-	sent int // times
+	redirections int
 	// These are of its last reply.
 	err  error
 	seen int
@@ -29,27 +29,19 @@ func (c *command) String() string {
 // client sends one pipeline at a time, each on one connection. Like the stock libraries, it goes by an error's first word:
 // once it has all the replies, it sends the commands that got one of Redis's words for a retry again, by itself.
 type client struct {
-	w      *world
-	id     uint64
-	conns  map[*node]*conn
-	socket queue
+	w     *world
+	id    uint64
+	conns map[*node]*conn
 
 	// repeatsAll says that it sends the whole pipeline again if the first reply asks for a retry, as go-redis does.
 	repeatsAll bool
 	pipelines  []*pipeline
 }
 
-type pipeline struct {
-	commands []*command
-	// returned says that the slot left a node and came back to it amid the pipeline. P4 promises no order then.
-	returned bool
-}
+type pipeline struct{ commands []*command }
 
 func (w *world) newClient(id uint64) *client {
 	c := &client{w: w, id: id, conns: map[*node]*conn{}, repeatsAll: w.oneIn(4)}
-	for _, n := range w.nodes {
-		c.conns[n] = w.newConn(n, false)
-	}
 	c.begin()
 	return c
 }
@@ -63,26 +55,34 @@ func (c *client) begin() {
 		p.commands = append(p.commands, &command{client: c.id, number: 10*len(c.pipelines) + i, write: c.w.oneIn(2)})
 	}
 	c.pipelines = append(c.pipelines, p)
-	c.send(p, p.commands, c.w.anyNode())
+	to := c.w.anyNode()
+	c.send(p.commands, func(*command) *node { return to })
 }
 
-func (c *client) send(p *pipeline, commands []*command, to *node) {
-	conn, unanswered, anyMoved := c.conns[to], len(commands), false
+// connTo returns a connection to the node's present process.
+func (c *client) connTo(n *node) *conn {
+	if old := c.conns[n]; old == nil || old.process != n.process {
+		c.conns[n] = c.w.newConn(n, false)
+	}
+	return c.conns[n]
+}
+
+// send sends each command to its node, and to all of those nodes at once, as go-redis does.
+func (c *client) send(commands []*command, nodeOf func(*command) *node) {
+	unanswered := len(commands)
 	for _, command := range commands {
-		command.sent++
 		answer := func(outcome lane.Outcome, seen int) {
 			command.err, command.seen = outcome.Err, seen
 			unanswered--
 			if unanswered == 0 {
-				c.retry(p, commands)
+				c.retry(commands)
 			}
 		}
-		c.w.post(&c.socket, func() {
-			c.w.trace("%v reaches %s", command, to.name)
-			p.returned = p.returned || anyMoved && to.knownHead == to
-			if conn.moves(command) {
-				anyMoved = true
-				answer(lane.Refusal(moved{to.knownHead}), 0)
+		conn := c.connTo(nodeOf(command))
+		c.w.post(&conn.socket, func() {
+			c.w.trace("%v reaches %s", command, conn.node.name)
+			if err := conn.moves(command); err != nil {
+				answer(lane.Refusal(err), 0)
 			} else {
 				conn.submit(command, false, answer)
 			}
@@ -90,40 +90,41 @@ func (c *client) send(p *pipeline, commands []*command, to *node) {
 	}
 }
 
-// moves reports whether a command gets MOVED. One that is misrouted may at any time, as at a node that is draining.
-func (c *conn) moves(command *command) bool {
+// moves returns the MOVED that a command gets, if any.
+func (c *conn) moves(command *command) error {
 	const slot = 0
-	head, member := c.node.knownHead == c.node, c.node.member
-	if c.moved.Stays(slot, command.write, head, member) {
-		return true
-	} else if head || member && !command.write || !c.w.oneIn(10) {
-		return false
-	}
-	c.moved.Add(slot, command.write)
-	return true
+	return c.moved.Check(slot, c.process.stopping, func() lane.Misrouted {
+		if c.node.knownHead == c.node || c.node.member && !command.write {
+			return lane.Misrouted{}
+		}
+		return lane.Misrouted{Redirect: moved{c.node.knownHead}, ByMap: !c.w.oneIn(20)}
+	})
 }
 
 func asksForRetry(err error) bool {
 	return err != nil && (strings.HasPrefix(err.Error(), "TRYAGAIN ") || strings.HasPrefix(err.Error(), "CLUSTERDOWN "))
 }
 
-func (c *client) retry(p *pipeline, commands []*command) {
+func (c *client) retry(commands []*command) {
 	var again []*command
-	to, all := c.w.anyNode(), c.repeatsAll && asksForRetry(commands[0].err)
+	all := c.repeatsAll && asksForRetry(commands[0].err)
 	for _, command := range commands {
-		redirection, isMoved := command.err.(moved)
-		if isMoved {
-			to = redirection.head
-		}
-		if isMoved || all || asksForRetry(command.err) {
+		if _, isMoved := command.err.(moved); isMoved || all || asksForRetry(command.err) {
 			again = append(again, command)
 		}
 	}
 	if again == nil {
 		c.begin()
-	} else {
-		c.send(p, again, to)
+		return
 	}
+	other := c.w.anyNode()
+	c.send(again, func(command *command) *node {
+		if redirection, isMoved := command.err.(moved); isMoved {
+			command.redirections++
+			return redirection.head
+		}
+		return other
+	})
 }
 
 // check holds what the client's caller was told against the log.
@@ -134,7 +135,7 @@ func (c *client) check() error {
 				return fmt.Errorf("%v %w", command, err)
 			}
 			for _, earlier := range p.commands[:i] {
-				if !p.returned && c.passes(command, earlier) {
+				if c.passes(command, earlier) {
 					return fmt.Errorf("%v took effect before %v", command, earlier)
 				}
 			}
@@ -153,6 +154,8 @@ func (c *client) checkReply(command *command) error {
 		return errors.New("is never answered")
 	case command.err == lane.ErrBehind || command.err != nil && !c.w.stormy:
 		return fmt.Errorf("got %q for no fault", command.err)
+	case command.redirections > c.w.stops:
+		return errors.New("got MOVED more often than nodes have stopped")
 	case at >= 0 && slices.Contains(c.w.log[at+1:], command):
 		return errors.New("was applied twice")
 	case command.write && command.err == nil && at+1 != command.seen:
@@ -171,8 +174,6 @@ func (c *client) passes(command, earlier *command) bool {
 	case command.write:
 		at := slices.Index(c.w.log, command)
 		return at >= 0 && at < earlier.seen
-	case !earlier.write && earlier.sent > command.sent: // Between two reads, the node became a member again: see P4.
-		return false
 	}
 	return command.err == nil && command.seen < earlier.seen
 }

@@ -18,16 +18,18 @@ const errUnreachable chain.TryAgain = "the node cannot be reached"
 type conn struct {
 	w        *world
 	node     *node
+	process  *process
 	fromNode bool
 	lanes    [clients]lane.Lane[*call, *link]
 	detours  [clients]*node
 	stops    lane.Stops
 	moved    lane.Moved
+	socket   queue // what a client has sent
 	inbox    queue
 }
 
 func (w *world) newConn(n *node, fromNode bool) *conn {
-	c := &conn{w: w, node: n, fromNode: fromNode}
+	c := &conn{w: w, node: n, process: n.process, fromNode: fromNode}
 	w.conns = append(w.conns, c)
 	return c
 }

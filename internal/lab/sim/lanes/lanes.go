@@ -28,6 +28,7 @@ type world struct {
 	// stormy says that requests fail. Otherwise heads only move, and replies outgrow their room, which no client may notice.
 	stormy bool
 	steps  int
+	stops  int      // of nodes
 	busy   []*queue // those that are not empty
 
 	log       []*command
@@ -45,7 +46,7 @@ type world struct {
 func Play(seed uint64, trace func(format string, args ...any)) error {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, stormy: seed%2 == 0}
 	for i := range nodes {
-		w.nodes = append(w.nodes, &node{name: string(rune('a' + i)), member: true})
+		w.nodes = append(w.nodes, &node{name: string(rune('a' + i)), member: true, process: new(process)})
 	}
 	w.head = w.nodes[0]
 	for _, n := range w.nodes {
@@ -104,7 +105,7 @@ func (w *world) runNext(q *queue) {
 }
 
 func (w *world) disturb() {
-	switch n := w.anyNode(); w.random.IntN(6) {
+	switch n := w.anyNode(); w.random.IntN(7) {
 	case 0:
 		w.moveHead(n)
 	case 1, 2:
@@ -120,11 +121,29 @@ func (w *world) disturb() {
 		if w.stormy {
 			w.conns[w.random.IntN(len(w.conns))].runOutOfTime()
 		}
+	case 6:
+		w.stopOrStart(n)
+	}
+}
+
+// stopOrStart has a node leave its chain and begin to stop, or starts it again.
+// The old process still gets what is on its way to it, and goes by what the new one knows.
+func (w *world) stopOrStart(n *node) {
+	if n.process.stopping {
+		w.trace("%s starts again", n.name)
+		n.process = new(process)
+	} else if n != w.head {
+		w.trace("%s is stopping", n.name)
+		n.process.stopping, n.member, n.knownHead = true, false, w.head
+		w.stops++
 	}
 }
 
 // moveHead starts a view, which keeps the entries that have not committed, or cuts them.
 func (w *world) moveHead(n *node) {
+	if n.process.stopping {
+		return
+	}
 	w.cutting = w.oneIn(2)
 	w.trace("%s becomes the head; cutting: %v", n.name, w.cutting)
 	for len(w.owed.events) > 0 {
@@ -135,8 +154,12 @@ func (w *world) moveHead(n *node) {
 	w.head, n.knownHead, n.member = n, n, true
 }
 
+// process is one run of a node.
+type process struct{ stopping bool }
+
 type node struct {
 	name      string
+	process   *process
 	member    bool
 	knownHead *node
 	shown     int   // how much of the log its reads have shown
