@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -54,36 +54,54 @@ func TestATourOfTheMastersMissesNoKeyWhileHeadsMove(t *testing.T) {
 	}
 }
 
+// Two nodes head a chain each, and the key is on the first one's. A client's map may give its address to any node that comes later.
+//
 //ci:long
-func TestANodeThatHasLostItsFolderScansEveryChainAndANewOneNone(t *testing.T) {
+func TestANodeScansEveryChainUnlessItsFolderHasServedAtItsAddress(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 1, Settings: view.Settings{Chains: 1, Replicas: 1}})
-	first := atNode(t, c.Nodes()[0])
-	eventually(t, func(ctx context.Context) error { return first.Set(ctx, "key", 1, 0).Err() })
-	spare, err := c.AddNode()
-	must(t, err)
-	expectKeys := func(want int) {
+	expectKeys := func(t *testing.T, node *cluster.Process, want int) {
 		t.Helper()
-		master := atNode(t, spare)
+		master := atNode(t, node)
 		eventually(t, func(ctx context.Context) error {
 			keys, err := master.Keys(ctx, "*").Result()
 			if err == nil && len(keys) != want {
-				t.Fatalf("it lists %q, and should list %d", keys, want)
+				t.Fatalf("%s lists %q, and should list %d", node.Name, keys, want)
 			}
 			return err
 		})
 	}
-	expectKeys(0)
-	master := atNode(t, spare)
-	eventually(t, func(ctx context.Context) error {
-		if nodes := master.ClusterNodes(ctx).Val(); !strings.Contains(nodes, "myself") {
-			return fmt.Errorf("the map lacks the new node: %s", nodes)
-		}
-		return nil
-	})
-	must(t, spare.Wipe())
-	must(t, spare.Start())
-	expectKeys(1)
-	must(t, spare.Restart())
-	expectKeys(1)
+	for name, change := range map[string]func(t *testing.T, c *cluster.Cluster, other *cluster.Process) *cluster.Process{
+		"a lost folder": func(t *testing.T, c *cluster.Cluster, other *cluster.Process) *cluster.Process {
+			must(t, other.Wipe())
+			must(t, other.Start())
+			return other
+		},
+		"a name and an address that the managers do not know": func(t *testing.T, c *cluster.Cluster, _ *cluster.Process) *cluster.Process {
+			newcomer, err := c.AddNode()
+			must(t, err)
+			return newcomer
+		},
+		"a new address": func(t *testing.T, c *cluster.Cluster, other *cluster.Process) *cluster.Process {
+			must(t, other.Stop())
+			addr := netip.MustParseAddrPort(other.Addr)
+			moved := netip.AddrPortFrom(addr.Addr(), addr.Port()+100).String()
+			other.Argv[slices.Index(other.Argv, other.Addr)], other.Addr = moved, moved
+			must(t, other.Start())
+			return other
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 2, Settings: view.Settings{Chains: 2, Replicas: 2}})
+			members, err := c.Members(clustertest.Context(t), "key")
+			must(t, err)
+			head := atNode(t, members[0])
+			eventually(t, func(ctx context.Context) error { return head.Set(ctx, "key", 1, 0).Err() })
+			expectKeys(t, members[1], 0)
+			changed := change(t, c, members[1])
+			expectKeys(t, changed, 1)
+			must(t, changed.Restart())
+			expectKeys(t, changed, 1)
+		})
+	}
 }

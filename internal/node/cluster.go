@@ -37,10 +37,8 @@ func (n *node) onMap(m *view.Map) error {
 	}
 	c := n.cluster.Load()
 	if c == nil {
-		if n.session.LostFolder() { // Once the folder is claimed, no manager would say so again.
-			if err := n.server.StandInForAll(); err != nil {
-				return err
-			}
+		if err := n.inheritScans(m); err != nil {
+			return err
 		}
 		if err := n.store.Claim(m.Settings.Cluster, n.Info.Name); err != nil {
 			return err

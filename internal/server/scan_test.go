@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -121,8 +123,80 @@ func TestNodeRedisIsToldOfAChainThatPassesToAMasterItHasLeft(t *testing.T) {
 			c.chains[0].setMembers("c", "b")
 			c.tell("b", "c")
 			c.nodes["b"].Map().Chain(0).FormerHeads = []string{"a"}
-			scan("a b d e", func() {})
+			scan("-ERR", func() {}) // It comes to the first one's cursor, and the next page may then be either's.
 		})
 		scan("a b d e", func() {})
+	})
+}
+
+// The new connection cannot know that the scan has skipped the first chain, which has since passed to this node.
+func TestNodeRedisIsToldOfSuchAChainAfterAReconnect(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.connect("a").send("SET b 1", "SET a 1", "SET d 1", "SET e 1").want("+OK", "+OK", "+OK", "+OK")
+		connect := func() *client {
+			return c.connect("b").send("CLIENT SETINFO LIB-NAME node-redis", "CLIENT SETINFO LIB-VER 6.4.0").want("+OK", "+OK")
+		}
+		rest := "SCAN " + strings.Fields(connect().send("SCAN 0 COUNT 1").reply())[2] + " COUNT 100"
+		connect().send(rest).want("*2 $1 0 *2...")
+		c.chains[0].setMembers("b", "c")
+		c.tell("b", "c")
+		c.nodes["b"].Map().Chain(0).FormerHeads = []string{"a"}
+		connect().send(rest).want("-ERR a chain may have changed heads...")
+	})
+}
+
+// inRegions puts the nodes a, b, c and d in regions, one letter each.
+func (c *cluster) inRegions(regions string) {
+	c.tell("a", "b", "c", "d")
+	nodes := c.nodes["a"].Map().Nodes
+	for name, node := range nodes {
+		node.Region = string(regions[name[0]-'a'])
+		nodes[name] = node
+	}
+}
+
+// masters returns the hosts that a node lists as the chains' masters.
+func (c *client) masters() (hosts string) {
+	for _, match := range regexp.MustCompile(`\$1 (\w) :7000`).FindAllStringSubmatch(c.send("CLUSTER SLOTS").reply(), -1) {
+		hosts += match[1]
+	}
+	return hosts
+}
+
+// Each master counts and scans by its own region's list, so a list that mixed regions would not add up.
+func TestAStoppingNodeListsOneRegion(t *testing.T) {
+	for regions, want := range map[string]string{"xyzx": "ad", "xyzw": "bb"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.chains[0].setMembers("b", "c")
+			c.chains[1].setMembers("c", "b", "d")
+			c.inRegions(regions)
+			client := c.connect("a")
+			if got := client.masters(); got[0] != 'a' {
+				t.Errorf("in the regions %s it lists %s, and does not stand in", regions, got)
+			}
+			c.nodes["a"].server.commands.Draining.Store(true)
+			for range 2 { // with the list that it has made already, and then with a new map
+				if got := client.masters(); got != want {
+					t.Errorf("in the regions %s it lists %s, and not %s", regions, got, want)
+				}
+				c.inRegions(regions)
+			}
+		})
+	}
+}
+
+// Node d is the master of the second chain in its region, and stands in for the first. Node a is its replica.
+func TestAReplicaScansTheChainsForWhichItsMasterStandsIn(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.connect("a").send("SET b 1").want("+OK")
+		c.chains[0].setMembers("b", "c")
+		c.chains[1].setMembers("d", "a")
+		c.inRegions("xyzx")
+		if got := c.connect("d").masters(); got != "dd" {
+			t.Fatalf("the masters are %s", got)
+		}
+		socket, theirs := net.Pipe()
+		go c.nodes["a"].server.serve(theirs, view.ReplicaPort)
+		newClient(t, socket).send("KEYS *").want("*1 $1 b")
 	})
 }

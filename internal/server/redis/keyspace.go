@@ -139,6 +139,10 @@ func (s *Session) headed() coverage {
 		standsFor[s.node.Name] = true
 	}
 	return coverageOf(m, func(id view.ChainID) bool {
+		// Any of this replica's masters may be standing in for a chain whose own master it cannot list.
+		if s.conn.Port == view.ReplicaPort && m.Nodes[s.masterOf(s.node.View(id))].Addr == "" {
+			return true
+		}
 		return slices.ContainsFunc(s.mastersOf(m, id, newest), func(master string) bool { return standsFor[master] })
 	})
 }

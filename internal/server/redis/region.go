@@ -1,6 +1,9 @@
 package redis
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -26,4 +29,33 @@ func (s *Session) redirect(slot view.Slot) error {
 		return s.node.Redirect(slot, s.fromNode())
 	}
 	return s.node.RedirectTo(master, slot)
+}
+
+// regionToList returns the region whose members a client of the given one is told of. That is the same one, unless this
+// node is stopping and leaves no member there. Its clients then get another region's list.
+//
+// A list never mixes regions, since each node's SCAN and DBSIZE go by the list of its own.
+func (n *Node) regionToList(m *view.Map, region string) string {
+	if region == "" || !n.Draining.Load() {
+		return region
+	}
+	layout := m.Layout()
+	chainsIn := map[string]int{}
+	for _, node := range m.Nodes {
+		if _, counted := chainsIn[node.Region]; counted || node.Region == "" {
+			continue
+		}
+		chainsIn[node.Region] = 0
+		for _, share := range layout {
+			if m.Front(n.View(share.Chain), node.Region) != "" {
+				chainsIn[node.Region]++
+			}
+		}
+	}
+	for _, other := range slices.Sorted(maps.Keys(chainsIn)) {
+		if chainsIn[region] == 0 && chainsIn[other] == len(layout) {
+			return other
+		}
+	}
+	return region
 }

@@ -52,9 +52,17 @@ func (n *Node) stoodIn() *standIns {
 	return s
 }
 
-// StandInForAll is for a node that has lost its folder, and so cannot know for which chains it has stood in.
+// StandInForAll is for a node that cannot know which chains a client's map gives its address.
+// If it fails, it still holds until the node stops.
 func (n *Node) StandInForAll() error {
-	return n.stoodIn().list(map[view.Range]bool{{Last: view.SlotCount - 1}: true}, n.Uptime())
+	s, all := n.stoodIn(), map[view.Range]bool{{Last: view.SlotCount - 1}: true}
+	err := s.list(all, n.Uptime())
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.chains, s.listedAt = all, n.Uptime()
+	}
+	return err
 }
 
 // list notes the chains of a map before a client is given it.
