@@ -47,7 +47,10 @@ func dialAs(t *testing.T, c *cluster.Cluster, user string) (store *client.Client
 func TestTwoTitlesShareACluster(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{TLS: true})
-	addTenants(t, c, map[string]string{"t1": "~t1:* +@all -tagerase", "t2": "-@all ~t2:* +txn +transfer +@read +@connection +cluster"})
+	addTenants(t, c, map[string]string{ // They share tags, which each must name to get the feed.
+		"t1": "~t1:{p:1}* ~t1:{p:2}* +@all -tagerase",
+		"t2": "-@all ~t2:{p:1}* ~t2:{p:2}* ~t2:{guild}* +txn +transfer +@read +@connection +cluster",
+	})
 	expectRefusal(t, "no channels", "user", "t3", "--rules", "~t3:* &news")
 	ctx := clustertest.Context(t)
 	stores := map[string]*client.Client{"t1": dialAs(t, c, "t1"), "t2": dialAs(t, c, "t2")}

@@ -18,7 +18,7 @@ import (
 type userCommand struct {
 	Name          string      `arg:"" help:"The user's name. A client that sends only a password is 'default'."`
 	Access        auth.Access `arg:"" optional:"" help:"read-only or read-write, for every key."`
-	Rules         *rules      `placeholder:"RULES" help:"Allow only what these ACL rules of Redis do, such as '~t2:* +@all -tagerase'."`
+	Rules         *rules      `placeholder:"RULES" help:"Allow only what these ACL rules of Redis do, such as '~{t2:* +@all -tagerase'."`
 	PasswordStdin bool        `help:"Read the password from standard input, rather than make one up."`
 }
 
@@ -34,7 +34,7 @@ func (r *rules) Decode(ctx *kong.DecodeContext) error {
 
 func (c *userCommand) Help() string {
 	return "Append the line to the file that each node's --users names:\n\n    picket user shop read-write >> users\n" +
-		"    picket user title2 --rules '~t2:* +@all -tagerase' >> users"
+		"    picket user title2 --rules '~{t2:* +@all -tagerase' >> users"
 }
 
 func (c *userCommand) line(password string) (string, error) {

@@ -26,12 +26,12 @@ func TestABackupLeavesOutOnlyTheRowsOfAnEndedMove(t *testing.T) {
 
 func TestATenantIsToldOfAnErasureOfSeveralCalls(t *testing.T) {
 	state := kv.NewMemory()
-	effectsOf(t, state, "SET", "t1:{p}", "x")
+	effectsOf(t, state, "SET", "{p}:mail", "x")
 	for i := range maxErased {
-		effectsOf(t, state, "TXN", "{p}", fmt.Sprint("order", i), "2", "INCR", "t2:{p}")
+		effectsOf(t, state, "TXN", "{p}", fmt.Sprint("order", i), "2", "INCR", "{p}:wallet")
 	}
 	calls := []kv.Batch{effectsOf(t, state, "TAGERASE", "{p}"), effectsOf(t, state, "TAGERASE", "{p}")}
-	for patterns, want := range map[string]int{"~t1:*": 1, "~t2:*": 1, "~t3:*": 0} {
+	for patterns, want := range map[string]int{"~{p}:mail": 1, "~{*}:wallet": 1, "~{p*}:gone": 1, "~{q*": 0} {
 		keys, _ := acl.ParseKeys(patterns)
 		var page []byte
 		for _, effects := range calls {

@@ -226,19 +226,12 @@ func (f Feed) appendEntry(out []byte, e kv.Entry) (_ []byte, any bool) {
 }
 
 // readableChanges returns the Ops that a tenant may see. whole says that it has some, and that the entry changes no other key.
-//
-// Each call of an erasure that removes a key of the tenant's shows as the erasure, since the last call may remove none.
 func readableChanges(effects kv.Batch, keys *acl.Keys) (readable kv.Batch, whole bool) {
 	whole = true
-	var erased []byte // the list of IDs whose Clear shows as the erasure
 	for op := range effects.Ops() {
 		switch {
-		case op.Key[0] == kv.SpaceIDList && op.Kind == kv.Clear && (readable != nil || ownsTag(keys, op.Key[1:], acl.Read)):
+		case op.Key[0] == kv.SpaceIDList && op.Kind == kv.Clear && keys.MayReadInTag(op.Key[1:]): // It shows as the tag's erasure.
 			readable.Add(op)
-			erased = op.Key
-		case op.Key[0] == kv.SpaceTombstone && erased == nil && readable != nil && !kv.IsRestoreStep(effects):
-			erased = appendIDListKey(nil, tagOf(readable.First().Key).name)
-			readable.Add(kv.Op{Kind: kv.Clear, Key: erased})
 		case op.Key[0] == kv.SpaceData && keys.Allow(op.Key[keyPrefixLen:], acl.Read):
 			readable.Add(op)
 		case op.Key[0] == kv.SpaceData:

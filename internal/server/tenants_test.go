@@ -19,9 +19,9 @@ func noCommand(user, name string) string {
 }
 
 var tenantRules = map[string]string{
-	"t1":      "~t1:* +@all",
+	"t1":      "~t1:* +@all +scan +keys +randomkey +picket|scan",
 	"t1next":  "~t1:* ~more:* +@all",
-	"t2":      "~t2:* %R~shared:* %W~drop:* +@all -del -evalsha -client|id",
+	"t2":      "~t2:* %R~shared:* %W~drop:* +@all -del -evalsha -client|id +picket|scan",
 	"chat":    "~t1:*:chat +@all",
 	"owner":   "~{t3:* +@all",
 	"shop":    "~* +txn +transfer -unlink",
@@ -59,12 +59,14 @@ func TestRulesHoldOnEveryPath(t *testing.T) {
 			"GET t1:{b}", "MGET t2:{b} t1:{b}", "INCR shared:{b}", "GET drop:{b}", "SET drop:{b} 1 GET", "RENAME drop:{b} t2:{b}", "HGETEX shared:{b} PERSIST FIELDS 1 f",
 			"ZUNION 2 t2:{b}z t1:{b}", "OBJECT ENCODING t1:{b}", "EVAL_RO return 1 t1:{b}", "OUTCOME t1:{b} id", "TAGEXPORT t1:{b}", "TAGERASE t2:{b}",
 			"TXN t1:{b} id 2 INCR t2:{b}", "TXN t2:{b} id 2 INCR t2:{b} 2 INCR t1:{b}", "TXN t2:{b} id 5 REQUIRE EQ 7 GET t1:{b}",
-			"FCALL txn 1 t2:{b} id 2 GET t1:{b}", "TXN t2:{b} id 2 TAGERASE t2:{b}", "DBSIZE", "PICKET FEED 0 OLDEST RAW",
+			"FCALL txn 1 t2:{b} id 2 GET t1:{b}", "TXN t2:{b} id 2 TAGERASE t2:{b}", "DBSIZE",
 			"TRANSFER t2:{b} id 4 GIVE t1:{a} t2:{b} 1", "TRANSFER t2:{b} id 4 GIVE t2:{b} t1:{a} 1", "TRANSFER t2:{b} id 4 GIVE drop:{a} t2:{b} 1",
 			"TRANSFER t2:{b} id 4 GIVE t2:{b} t2:{a} 1 2 INCR t1:{a}", "TRANSFER t1:{b} id 4 GIVE t2:{b} t2:{a} 1",
 		} {
 			t2.send("GET t2:{b}", request, "GET t2:{b}").want("$1 1", noKey, "$1 1")
 		}
+		t2.send("PICKET FEED 0 OLDEST", "SCAN 0").want("-NOPERM the feed could not tell this user of erasures...", noCommand("t2", "scan")+"...")
+		as("owner").send("PICKET FEED 0 OLDEST RAW").want(noKey)
 		t2.send("DEL t2:{b}", "TXN t2:{b} id 2 DEL t2:{b}", "CLIENT ID").want(noCommand("t2", "del"), noCommand("t2", "del")+attemptOnly, noCommand("t2", "client|id"))
 		t2.send("PICKET.EXEC 0 2 GET t1:{b}", "PICKET.WATCH t1:{b}", "SCRIPT FLUSH").want("-NOPERM...", "-NOPERM...", "-NOPERM...")
 		t2.send(wire("\x1froot", "GET", "t1:{b}"), "TRANSFER t2:{b} id @root 4 GIVE t2:{b} t2:{a} 1").want("-ERR unknown...", "-ERR expected a word count...")

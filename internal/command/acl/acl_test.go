@@ -1,6 +1,7 @@
 package acl
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -66,5 +67,55 @@ func TestAShopThatMayRunScriptsKeepsItsSteps(t *testing.T) {
 	u, err := Limited("shop", "+txn +transfer +@read +@scripting")
 	if err != nil || u.Permit("txn", "spend") != nil || u.Permit("", "set") == nil {
 		t.Errorf("it gets %v for a step, and %v for a plain write (%v)", u.Permit("txn", "spend"), u.Permit("", "set"), err)
+	}
+}
+
+func TestATenantScansOnlyIfThatIsGrantedByName(t *testing.T) {
+	for rules, want := range map[string]string{
+		"~t1:* +@all":                    "",
+		"~t1:* +@read +picket":           "",
+		"~t1:* +scan +picket|scan +@all": "scan picket|scan",
+		"~t1:* +keys -@read +@read":      "",
+		"~t1:* +@all +randomkey":         "randomkey",
+		"%R~* %W~t1:* +@all":             "scan keys randomkey picket|scan",
+		"%W~* +@all":                     "",
+	} {
+		user, err := Limited("u", rules)
+		if err != nil {
+			t.Fatal(err)
+		}
+		allowed := slices.DeleteFunc(slices.Clone(scans), func(name string) bool { return user.Permit("", name) != nil })
+		if got := strings.Join(allowed, " "); got != want {
+			t.Errorf("%s may run %q, and not %q", rules, got, want)
+		}
+	}
+}
+
+func TestATenantGetsTheFeedOnlyIfItsPatternsSayWhichTagsAreItsOwn(t *testing.T) {
+	const refused = "refused"
+	for patterns, want := range map[string]string{
+		"~{t1:*":                   "t1:p t1:pq",
+		"%R~{t1:*}:wallet %W~t2:*": "t1:p t1:pq",
+		"~shop:{t1:p}:* ~config":   "t1:p",
+		"~{t1:* %W~{t2:*":          "t1:p t1:pq",
+		"~{*}:wallet":              "t1:p t1:pq t2:p",
+		"%R~* ~t1:*":               "t1:p t1:pq t2:p",
+		"~t1:*":                    refused,
+		"~{t1:* %R~catalog:*":      refused,
+		"~{t[13]:*":                refused,
+		"~{*:p}*":                  refused,
+		"~{}*":                     refused,
+	} {
+		user, err := Limited("u", patterns+" +@all")
+		if err != nil {
+			t.Fatal(err)
+		}
+		tags := slices.DeleteFunc([]string{"t1:p", "t1:pq", "t2:p"}, func(tag string) bool { return !user.Keys().MayReadInTag([]byte(tag)) })
+		if user.Permit("", "picket|feed") != nil {
+			tags = []string{refused}
+		}
+		if got := strings.Join(tags, " "); got != want {
+			t.Errorf("%s: got %q, want %q", patterns, got, want)
+		}
 	}
 }

@@ -13,6 +13,9 @@ var carriers = []string{"txn", "transfer"}
 // gives exist only as steps, so they come with TRANSFER.
 var gives = []string{"give", "hgive", "sgive", "hmove"}
 
+// scans pass over the keys that their user may not read, and so tell how many those are.
+var scans = []string{"scan", "keys", "randomkey", "picket|scan"}
+
 type step struct{ carrier, command string }
 
 // commands are those that a user may run.
@@ -21,13 +24,15 @@ type commands struct {
 	// barred have been taken away by a rule that left the carriers alone, such as -del. So they are no steps either.
 	barred map[string]bool
 	named  map[step]bool // by rules such as +txn|incrby
+	// byName have been granted by their own names, and not only with a category.
+	byName map[string]bool
 	// onlyCarriers says that no other write is granted, even as a step. The carriers would be of no use then, so they bring
 	// REQUIRE and the ordinary writes with them. That is how a shop makes every write under a request ID, and none without one.
 	onlyCarriers bool
 }
 
 func newCommands() *commands {
-	return &commands{allowed: map[string]bool{}, barred: map[string]bool{}, named: map[step]bool{}}
+	return &commands{allowed: map[string]bool{}, barred: map[string]bool{}, named: map[step]bool{}, byName: map[string]bool{}}
 }
 
 // finish follows the last rule.
@@ -73,8 +78,9 @@ func (c *commands) change(name string, allow bool) error {
 	}
 	names, err := named(name)
 	takesCarrier := slices.ContainsFunc(carriers, func(carrier string) bool { return slices.Contains(names, carrier) })
+	c.byName[name] = allow
 	for _, name := range names {
-		c.allowed[name] = allow
+		c.allowed[name], c.byName[name] = allow, allow && c.byName[name]
 		if allow || !takesCarrier {
 			c.barred[name] = !allow
 		}

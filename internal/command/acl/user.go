@@ -111,10 +111,17 @@ func (u *User) Permit(carrier, command string) error { return u.permit(carrier, 
 func (u *User) PermitRequire(carrier, command string) error { return u.permit(carrier, command, true) }
 
 func (u *User) permit(carrier, command string, required bool) error {
-	if !u.HasRules() || u.commands.allow(carrier, command, required) {
+	switch {
+	case !u.HasRules():
 		return nil
+	case !u.commands.allow(carrier, command, required):
+		return ErrCommand(u.name, command)
+	case slices.Contains(scans, command) && !u.commands.byName[command] && !u.keys.AllowAll("", Read):
+		return fmt.Errorf("%w; it would tell how many keys others have, so it takes the rule +%s", ErrCommand(u.name, command), command)
+	case command == "picket|feed" && !u.keys.knowTheirTags():
+		return errFeedNeedsTags
 	}
-	return ErrCommand(u.name, command)
+	return nil
 }
 
 // ErrCommand is the reply to a command that the user may not run.
