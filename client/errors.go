@@ -146,7 +146,7 @@ func judgeWords(err error) failure {
 	prefix, text, _ := strings.Cut(reply.Error(), " ")
 	explained := func(err error) error { return fmt.Errorf("%w: %s", err, text) }
 	switch prefix {
-	case "UNAVAILABLE", "TRYAGAIN", "CLUSTERDOWN", "CLUSTERDOWN:": // A cluster says TRYAGAIN until `picket upgrade`.
+	case "UNAVAILABLE", "CLUSTERDOWN", "CLUSTERDOWN:":
 		return failure{retry: true}
 	case "MOVED":
 		addr, _ := reply.IsMoved()

@@ -160,7 +160,7 @@ func TestWhatARetryConcludes(t *testing.T) {
 		want    error
 		inDoubt bool
 	}{
-		"through every passing failure":        {script: []string{"-UNAVAILABLE a", "-TRYAGAIN a", hangUp, "-INDOUBT b", "-MOVED 1 127.0.0.1:1", applied}},
+		"through every passing failure":        {script: []string{"-UNAVAILABLE a", hangUp, "-INDOUBT b", "-MOVED 1 127.0.0.1:1", applied}},
 		"held goods end the doubt":             {script: []string{"-INDOUBT a", "-HELD GIVE finds the goods held by transfers that may yet be refunded (TXN step 2)"}, want: ErrHeld},
 		"a reused ID says that it was applied": {script: []string{"-INDOUBT a", "-IDREUSED applied, with other steps"}, want: ErrFirstApplied},
 		"or that it was refused":               {script: []string{"-IDREUSED refused, with other steps"}, want: ErrFirstRefused},
@@ -174,7 +174,7 @@ func TestWhatARetryConcludes(t *testing.T) {
 		"nor does a full disk":                 {script: []string{"-INDOUBT a", "-NOSPACE b"}, want: ErrNoSpace, inDoubt: true},
 		"an expired ID does not":               {script: []string{"-INDOUBT a", "-IDEXPIRED b"}, want: ErrIDExpired, inDoubt: true},
 		"nor does a denial":                    {script: []string{hangUp, "-UNAVAILABLE a", "-NOPERM b"}, want: ErrDenied, inDoubt: true},
-		"a refusal raises no doubt":            {script: []string{"-UNAVAILABLE a", "-TRYAGAIN a", "-NOPERM b"}, want: ErrDenied},
+		"a refusal raises no doubt":            {script: []string{"-UNAVAILABLE a", "-NOPERM b"}, want: ErrDenied},
 		"nor does a failed dial":               {script: []string{"-MOVED 1 127.0.0.1:1", "-NOPERM b"}, want: ErrDenied},
 		"giving up on a write":                 {script: []string{"-UNAVAILABLE a"}, want: context.Canceled, inDoubt: true},
 		"giving up on a read":                  {script: []string{hangUp}, read: true, want: ErrUnavailable},

@@ -171,7 +171,7 @@ groups:
   - name: picket-clients
     rules:
       - alert: PicketRequestsFailing
-        expr: sum(rate(picket_errors_total{prefix=~"UNAVAILABLE|TRYAGAIN|INDOUBT"}[2m])) / sum(rate(picket_requests_total[2m])) > 0.01
+        expr: sum(rate(picket_errors_total{prefix=~"UNAVAILABLE|INDOUBT"}[2m])) / sum(rate(picket_requests_total[2m])) > 0.01
         for: 3m
         labels: {severity: page}
         annotations:

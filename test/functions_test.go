@@ -267,25 +267,3 @@ func TestFunctionsBehaveAsInRedis(t *testing.T) {
 		}
 	}
 }
-
-//ci:long
-func TestFunctionsWaitForTheUpgrade(t *testing.T) {
-	t.Parallel()
-	c := clustertest.StartRelease(t, lastRelease, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 1, Replicas: 1}})
-	restartOn(t, c, clustertest.Binary(t))
-	ctx, conn := clustertest.Context(t), atNode(t, c.Nodes()[0])
-	txn := []any{"TXN", "k", "id", 4, "FCALL", "version", 1, "k"}
-	for _, words := range [][]any{{"FUNCTION", "LOAD", shopLibrary(1)}, {"FUNCTION", "FLUSH"}, {"FCALL_RO", "version", 0}, txn} {
-		if got := finalReply(ctx, conn, words...); !strings.Contains(got, "picket upgrade") {
-			t.Errorf("%v at format 8 got %q", words, got)
-		}
-	}
-	if got := finalReply(ctx, conn, "FCALL", "txn", 1, "k", "other", 2, "INCR", "k"); got != "[1]" {
-		t.Errorf("FCALL txn at format 8 got %q", got)
-	}
-	picket(t, c, "upgrade")
-	loadLibrary(t, c.Nodes()[0], shopLibrary(1))
-	if got := finalReply(ctx, conn, txn...); got != "[1]" {
-		t.Errorf("after the upgrade the TXN got %q", got)
-	}
-}

@@ -67,7 +67,7 @@ func TestOldestReadsARetiredChainFromTheMemberThatKeepsIt(t *testing.T) {
 //ci:long
 func TestWithNoManagerTheChainsAreNotCountedButCanBeFollowed(t *testing.T) {
 	t.Parallel()
-	released := clustertest.ReleaseBinary(t, releaseOfFormat9)
+	released := clustertest.ReleaseBinary(t, lastRelease)
 	c, ctx := clustertest.Start(t, threeNodes(2)), clustertest.Context(t)
 	conn, store := plain(t, c), dial(t, c)
 	awaitAnswer(t, conn, "OK", "SET a 1")

@@ -64,8 +64,6 @@ func TestAClusterOfTheLastReleaseGrowsAfterItsUpgrade(t *testing.T) {
 		must(t, p.Start())
 		picket(t, c, "status", "--wait=100s")
 	}
-	expectRefusal(t, "picket upgrade", "settings", "--chains=8", "--managers", managers(c))
-	expectRefusal(t, "picket upgrade", "chain", "split", "0", "--managers", managers(c))
 	picket(t, c, "upgrade")
 	c.UseBinary(clustertest.Binary(t))
 	doubleAndHalve(t, c, func() { k.expectIn(t, c) })

@@ -38,8 +38,8 @@ func (k *keepsake) spendIDs(p string, ids []string) {
 //ci:long
 func TestRequestIDsOutlastARollBackAndAnUpgrade(t *testing.T) {
 	t.Parallel()
-	old, this := clustertest.ReleaseBinary(t, lastRelease), clustertest.Binary(t)
-	c := clustertest.StartRelease(t, lastRelease, cluster.Config{Managers: 1, Nodes: 3, Settings: view.Settings{Chains: 2, Replicas: 3}})
+	last, this := clustertest.ReleaseBinary(t, lastRelease), clustertest.Binary(t)
+	c := clustertest.StartRelease(t, releaseOfFormat8, cluster.Config{Managers: 1, Nodes: 3, Settings: view.Settings{Chains: 2, Replicas: 3}})
 	k := &keepsake{t: t, conn: plain(t, c)}
 	newIDs := func(name string) (ids []string) {
 		for i := range 10 {
@@ -62,8 +62,8 @@ func TestRequestIDsOutlastARollBackAndAnUpgrade(t *testing.T) {
 		k.write("[", "TAGERASE {gone}")
 		k.note("IDERASED applied", "TXN {gone} "+id+" 3 SET {gone}mail ann@example")
 	}
-	// A repeat that ran would show in a balance. The last release has no OUTCOME for a TXN.
-	check := func(binary string, rounds int) {
+	// A repeat that ran would show in a balance.
+	check := func(rounds int) {
 		t.Helper()
 		k.expectIn(t, c)
 		balances := fmt.Sprintf("[%d %d %d %d]", 18*3, 2*3, 18*(rounds-3), 2*(rounds-3))
@@ -74,7 +74,7 @@ func TestRequestIDsOutlastARollBackAndAnUpgrade(t *testing.T) {
 		k.write(fmt.Sprint(2*rounds), "GET {friend}wallet")
 		asked := map[string]bool{} // The first question of each request has its own tag for the routing key.
 		for _, q := range k.questions {
-			if request := fmt.Sprint(q.words[2:]); binary == this && !asked[request] {
+			if request := fmt.Sprint(q.words[2:]); !asked[request] {
 				asked[request] = true
 				k.write(q.answer, "OUTCOME", q.words[1], q.words[2])
 			}
@@ -84,29 +84,28 @@ func TestRequestIDsOutlastARollBackAndAnUpgrade(t *testing.T) {
 	before := spend(playerOfSlot, newIDs("before"))
 	erase("before")
 	restartOn(t, c, this)
-	check(this, 1)
+	check(1)
 	between := spend(playerOfSlot, newIDs("between"))
 	erase("between")
-	k.write("ERR another hash tag", "TXN "+slotMate+" "+between[0]+" 3 INCRBY "+slotMate+"wallet 10")
 
-	restartOn(t, c, old)
-	check(old, 2)
+	restartOn(t, c, last)
+	check(2)
 	spend(playerOfSlot, newIDs("back"))
 	erase("back")
 
 	restartOn(t, c, this)
-	check(this, 3)
+	check(3)
 	picket(t, c, "upgrade")
 	awaitAnswer(t, k.conn, "[1]", "TXN "+slotMate+" "+before[0]+" 2 INCR "+slotMate+"visits") // once its head has heard
 	spend(slotMate, between)
 	k.write("IDREUSED applied", "TXN "+playerOfSlot+" "+before[0]+" 3 INCRBY "+playerOfSlot+"wallet 11")
 	k.write("IDREUSED refused", "TXN "+playerOfSlot+" "+before[2]+" 3 INCRBY "+playerOfSlot+"wallet 11")
-	check(this, 4)
+	check(4)
 	restartOn(t, c, this)
-	check(this, 4)
+	check(4)
 	picket(t, c, "verify")
 
-	// The last release did not record whose a transfer was, so the other player must not hear that they have paid.
+	// The release of format 8 did not record whose a transfer was, so the other player must not hear that they have paid.
 	ctx := clustertest.Context(t)
 	store, err := client.Dial(ctx, c.NodeAddrs(), client.Options{})
 	must(t, err)

@@ -19,7 +19,6 @@ import (
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -177,7 +176,7 @@ func expectBoardInFeed(t *testing.T, store *client.Client, from []client.Cursor,
 }
 
 //ci:long
-func TestALeaderboardIsRestoredOnlyAtFormatNine(t *testing.T) {
+func TestALeaderboardIsRestoredFromAnArchive(t *testing.T) {
 	t.Parallel()
 	config, this := cluster.Config{Managers: 1, Settings: view.Settings{Chains: 2, Replicas: 2}}, clustertest.Binary(t)
 	c, archive := clustertest.Start(t, config), filepath.Join(t.TempDir(), "archive")
@@ -193,34 +192,8 @@ func TestALeaderboardIsRestoredOnlyAtFormatNine(t *testing.T) {
 	picket(t, c, "restore", archive, "--tag", leaderboardKey)
 	board.expectOnEveryReplica(t, c)
 
-	older := clustertest.StartRelease(t, lastRelease, config)
-	restore := []string{"restore", archive, "--managers", managers(older)}
-	expectRefusalOf(t, clustertest.ReleaseBinary(t, lastRelease), fmt.Sprint("data of format ", format.Known.Newest), restore...)
-	restartOn(t, older, this)
-	expectRefusal(t, fmt.Sprint("data of format ", format.Known.Newest), restore...)
-	conn := plain(t, older)
-	eventually(t, func(ctx context.Context) error {
-		if err := conn.ZAdd(ctx, leaderboardKey, board[0]).Err(); !strings.Contains(fmt.Sprint(err), "picket upgrade") {
-			return fmt.Errorf("ZADD at format 8 got %v", err)
-		}
-		return nil
-	})
-	picket(t, older, "upgrade")
-	run(t, this, restore...)
-	playSome(dial(t, older), board)
-	board.expectOnEveryReplica(t, older)
-}
-
-//ci:long
-func TestAnImportAtFormatEightLeavesOutOnlySortedSets(t *testing.T) {
-	t.Parallel()
-	c := clustertest.StartRelease(t, lastRelease, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 1, Replicas: 1}})
-	restartOn(t, c, clustertest.Binary(t))
-	source, dir := startRedis(t, c, 6380), t.TempDir()
-	board, from := newLeaderboard(t, source), redisURL(source.Options().Addr)
-	stock(t, source, "other", 6)
-	expectImport(t, importing(t, c, from, dir), 3, "Imported 6 keys", "1 cannot be imported", "picket upgrade")
-	picket(t, c, "upgrade")
-	expectImport(t, importing(t, c, from, dir), 0, "Imported 1 key")
-	board.expectOnEveryReplica(t, c)
+	fresh := clustertest.Start(t, config)
+	picket(t, fresh, "restore", archive)
+	playSome(dial(t, fresh), board)
+	board.expectOnEveryReplica(t, fresh)
 }

@@ -27,25 +27,12 @@ func someWallets(t *testing.T, c *cluster.Cluster) *keepsake {
 	return k
 }
 
-// U3
-//
-//ci:long
-func TestACommandThatKnowsNoMovesIsRefusedOnceAChainSplits(t *testing.T) {
-	t.Parallel()
-	old, c := clustertest.ReleaseBinary(t, lastRelease), clustertest.Start(t, threeNodes(4))
-	before, after := t.TempDir(), t.TempDir()
-	wallets := someWallets(t, c)
-	run(t, old, "backup", before, "--managers", managers(c))
-	reshape(t, c, "chain split 3 --at 14000")
-
-	expectRefusalOf(t, old, knowsNoMoves, "backup", after, "--managers", managers(c))
-	expectRefusalOf(t, old, knowsNoMoves, "verify", "--managers", managers(c))
-	if stored, _ := filepath.Glob(filepath.Join(after, "*.*")); len(stored) > 0 {
-		t.Errorf("the refused backup has stored %v", stored)
+// reshapeOld is reshape for a cluster of format 9, which only its own release's commands can reach.
+func reshapeOld(t *testing.T, c *cluster.Cluster, command string) {
+	t.Helper()
+	for _, words := range []string{command, "status --wait=100s"} {
+		run(t, c.Config().Binary, append(strings.Fields(words), "--managers", managers(c))...)
 	}
-	fresh := clustertest.Start(t, threeNodes(2))
-	picket(t, fresh, "restore", before)
-	wallets.expectIn(t, fresh)
 }
 
 // expectUnusable checks that every reader refuses a backup, and leaves a new cluster empty.
@@ -61,10 +48,11 @@ func expectUnusable(t *testing.T, dir string, fresh *cluster.Cluster) {
 //ci:long
 func TestABackupThatMissedASplitIsRefusedByEveryReader(t *testing.T) {
 	t.Parallel()
-	old, c, dir := clustertest.ReleaseBinary(t, lastRelease), clustertest.StartRelease(t, releaseOfFormat9, threeNodes(4)), t.TempDir()
+	old, c, dir := clustertest.ReleaseBinary(t, releaseOfFormat8), clustertest.StartRelease(t, releaseOfFormat9, threeNodes(4)), t.TempDir()
 	wallets := someWallets(t, c)
-	reshape(t, c, "chain split 3 --at 14000")
+	reshapeOld(t, c, "chain split 3 --at 14000")
 	run(t, old, "backup", dir, "--managers", managers(c))
+	restartOn(t, c, clustertest.Binary(t))
 
 	for _, chains := range []int{4, 5} { // Only the second takes the chains as they are.
 		fresh := clustertest.Start(t, threeNodes(chains))
@@ -81,7 +69,7 @@ func TestABackupThatMissedASplitIsRefusedByEveryReader(t *testing.T) {
 //ci:long
 func TestAnArchiveThatMissedASplitIsRefusedUntilThisReleaseCarriesItOn(t *testing.T) {
 	t.Parallel()
-	old, c, dir := clustertest.ReleaseBinary(t, lastRelease), clustertest.StartRelease(t, releaseOfFormat9, threeNodes(2)), t.TempDir()
+	old, c, dir := clustertest.ReleaseBinary(t, releaseOfFormat8), clustertest.StartRelease(t, releaseOfFormat9, threeNodes(2)), t.TempDir()
 	wallets := someWallets(t, c)
 	archiver := exec.CommandContext(t.Context(), old, "archive", dir, "--every=3s", "--recent-every=0", "--managers", managers(c))
 	must(t, archiver.Start())
@@ -100,7 +88,7 @@ func TestAnArchiveThatMissedASplitIsRefusedUntilThisReleaseCarriesItOn(t *testin
 	awaitCuts(1)
 	must(t, archiver.Process.Signal(syscall.SIGSTOP)) // Its next cut then has the whole split.
 	beforeSplit, sound := time.Now().UTC().Format(time.RFC3339Nano), cuts()
-	reshape(t, c, "settings --chains=4")
+	reshapeOld(t, c, "settings --chains=4")
 	must(t, archiver.Process.Signal(syscall.SIGCONT))
 	awaitCuts(sound + 1)
 	archiver.Process.Kill()
@@ -112,6 +100,7 @@ func TestAnArchiveThatMissedASplitIsRefusedUntilThisReleaseCarriesItOn(t *testin
 	wallets.expectIn(t, fresh)
 	fresh.KillAll()
 
+	restartOn(t, c, clustertest.Binary(t))
 	archiveDuring(t, clustertest.Binary(t), c, dir, func() { wallets.add("later") })
 	fresh = clustertest.Start(t, threeNodes(3))
 	picket(t, fresh, "restore", dir)

@@ -12,7 +12,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
-	"github.com/tallow-arcade/picket/internal/model/format"
 )
 
 // farFuture is a deadline in the year 4000.
@@ -23,9 +22,9 @@ type keepsake struct {
 	t         *testing.T
 	conn      *redis.Client
 	questions []question
-	lapsed    []string     // keys whose deadlines pass in a moment
-	lasting   bool         // it must outlast the cluster's request-retention, so it has no UUIDv7
-	level     format.Level // of the cluster that stores it, if that allows more kinds
+	lapsed    []string // keys whose deadlines pass in a moment
+	lasting   bool     // it must outlast the cluster's request-retention, so it has no UUIDv7
+	allKinds  bool     // the cluster has scripts and sorted sets, as from format 9 on
 }
 
 // question is a request that changes nothing, or nothing more, and its answer.
@@ -90,7 +89,7 @@ func (k *keepsake) add(name string) {
 		k.addValues(p)
 		k.addCollections(p)
 		k.addReceipts(p, fmt.Sprintf("{%s:%d}", name, n+10))
-		if k.level >= format.Nine {
+		if k.allKinds {
 			k.addKindsOfFormat9(p, fmt.Sprintf("{%s:%d}", name, n+20), fmt.Sprint(name, n))
 		}
 	}

@@ -19,19 +19,16 @@ import (
 	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
-// releaseOfTryAgain is the last release that refused with TRYAGAIN. Its programs take UNAVAILABLE for a final answer.
-const releaseOfTryAgain = "f1a3a4a"
-
-// That release's examples, and its Go client in its shop, buy through outages while the cluster is being rolled.
+// The last release's examples, and its Go client in its shop, buy through outages while the cluster is being rolled.
 //
 //ci:long
-func TestReleasedProgramsBuyOnceUntilTheUpgrade(t *testing.T) {
+func TestReleasedProgramsBuyOnceThroughARoll(t *testing.T) {
 	t.Parallel()
 	source := t.TempDir()
-	run(t, "bash", "-o", "pipefail", "-c", `git -C .. archive "$0" | tar -x -C "$1"`, releaseOfTryAgain, source)
+	run(t, "bash", "-o", "pipefail", "-c", `git -C .. archive "$0" | tar -x -C "$1"`, lastRelease, source)
 	run(t, "go", "-C", source, "build", "-trimpath", "-buildvcs=false", "-o", "shop", "./examples/shop")
 	examples, shop := buildExamplesOf(t, source), source+"/shop"
-	c := clustertest.StartRelease(t, releaseOfTryAgain, cluster.Config{Settings: view.Settings{Chains: 1}})
+	c := clustertest.StartRelease(t, lastRelease, cluster.Config{Settings: view.Settings{Chains: 1}})
 	old, this, nodes := c.Config().Binary, clustertest.Binary(t), c.Nodes()
 	seed := nodes[0].Addr
 	host, port, _ := net.SplitHostPort(seed)
@@ -57,7 +54,7 @@ func TestReleasedProgramsBuyOnceUntilTheUpgrade(t *testing.T) {
 		}
 	}
 	// beginOutage checks the word of each node but the last, which it freezes.
-	beginOutage := func(tag string, newHead bool, newWord string) (resume func()) {
+	beginOutage := func(tag string, newHead bool) (resume func()) {
 		eventually(t, func(ctx context.Context) error { return store.Set(ctx, tag+":wallet", 1000, 0).Err() })
 		head := c.Process(await(t, c, "the chain is whole", (*control.Status).Whole).Chains[0].Members[0])
 		if isNew(head) != newHead || head == nodes[4] {
@@ -65,14 +62,14 @@ func TestReleasedProgramsBuyOnceUntilTheUpgrade(t *testing.T) {
 		}
 		resume = pauseChain(t, c, []*cluster.Process{head, nodes[4]}, tag+":probe")
 		for _, node := range nodes[:4] {
-			if got, want := refusalAt(t, node, tag), map[bool]string{false: "TRYAGAIN", true: newWord}[isNew(node)]; got != want {
-				t.Errorf("%s says %s, want %s", node.Name, got, want)
+			if got := refusalAt(t, node, tag); got != "UNAVAILABLE" {
+				t.Errorf("%s says %s", node.Name, got)
 			}
 		}
 		return resume
 	}
 	buyThroughOutage := func(number int, newHead bool) {
-		resume := beginOutage(player(number), newHead, "INDOUBT")
+		resume := beginOutage(player(number), newHead)
 		var buyers sync.WaitGroup
 		for language, command := range examples {
 			buyers.Go(func() {
@@ -99,14 +96,8 @@ func TestReleasedProgramsBuyOnceUntilTheUpgrade(t *testing.T) {
 	install(this, c.Managers()...)
 	buyThroughOutage(1003, true)
 
-	if said := picket(t, c, "upgrade"); !strings.Contains(said, "UNAVAILABLE") {
-		t.Errorf("picket upgrade does not name the new word: %s", said)
-	}
-	beginOutage(player(1004), true, "UNAVAILABLE")
-	// This is what docs/pipelines.md warns of.
-	if said, _ := exec.CommandContext(t.Context(), shop, "-addr", seed).CombinedOutput(); !strings.Contains(string(said), "invalid request: UNAVAILABLE") {
-		t.Errorf("after the upgrade the shop said %s", said)
-	}
+	picket(t, c, "upgrade")
+	buyThroughOutage(1004, true)
 }
 
 // refusalAt returns the first word of a node's refusal of a TXN.

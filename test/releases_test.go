@@ -27,8 +27,9 @@ const (
 	releaseOfFormat5 = "2f1bb0c"
 	releaseOfFormat6 = "283f004"
 	releaseOfFormat7 = "24e875b"
-	lastRelease      = "f1a3a4a" // of format 8, the oldest that can run beside this one
+	releaseOfFormat8 = "f1a3a4a"
 	releaseOfFormat9 = "07516e4a"
+	lastRelease      = "e1856781" // of format 10, the only one that can run beside this one
 )
 
 //ci:long
@@ -41,18 +42,13 @@ func TestDataOfFormat6OpensWhole(t *testing.T) { testDataOf(t, releaseOfFormat6)
 func TestDataOfFormat7OpensWhole(t *testing.T) { testDataOf(t, releaseOfFormat7) }
 
 //ci:long
-func TestDataOfFormat8OpensWhole(t *testing.T) { testDataOf(t, lastRelease) }
+func TestDataOfFormat8OpensWhole(t *testing.T) { testDataOf(t, releaseOfFormat8) }
 
 //ci:long
 func TestDataOfFormat9OpensWhole(t *testing.T) { testDataOf(t, releaseOfFormat9) }
 
-// levelOf returns the format at which this release finds a cluster that an earlier one has made.
-func levelOf(commit string) format.Level {
-	if commit == releaseOfFormat9 {
-		return format.Nine
-	}
-	return 8
-}
+//ci:long
+func TestDataOfFormat10OpensWhole(t *testing.T) { testDataOf(t, lastRelease) }
 
 // twoChains share no node, so that either can be down while the other takes writes.
 var twoChains = cluster.Config{Nodes: 4, Settings: view.Settings{Chains: 2, Replicas: 2}}
@@ -65,7 +61,7 @@ func testDataOf(t *testing.T, commit string) {
 	config, installed := twoChains, old
 	config.Prepare = func(p *cluster.Process) { p.Argv[0] = installed }
 	c := clustertest.StartRelease(t, commit, config)
-	k := &keepsake{t: t, conn: plain(t, c), level: levelOf(commit)}
+	k := &keepsake{t: t, conn: plain(t, c), allKinds: commit == releaseOfFormat9 || commit == lastRelease}
 	k.add("tables")
 	for _, p := range c.Processes() { // A node that is stopped leaves its data in its tables.
 		must(t, p.Stop())
@@ -86,7 +82,7 @@ func testDataOf(t *testing.T, commit string) {
 	t.Run("folders", func(t *testing.T) {
 		installed = clustertest.Binary(t)
 		restartOn(t, c, installed)
-		expectFormat(t, c, levelOf(commit))
+		expectFormat(t, c, format.Known.Oldest)
 		throughUpgrade(t, c, func() {
 			k.expectIn(t, c)
 			gift.expectDone(t, c)
@@ -104,9 +100,6 @@ func testDataOf(t *testing.T, commit string) {
 	t.Run("backup", func(t *testing.T) {
 		c := clustertest.StartRelease(t, lastRelease, twoChains)
 		restartOn(t, c, clustertest.Binary(t))
-		if levelOf(commit) > 8 {
-			picket(t, c, "upgrade", fmt.Sprint("--format=", levelOf(commit)))
-		}
 		picket(t, c, "restore", backup)
 		throughUpgrade(t, c, func() { k.expectIn(t, c) })
 	})
@@ -232,19 +225,15 @@ func (g pendingGift) expectDone(t *testing.T, c *cluster.Cluster) {
 	awaitAnswer(t, conn, "7", "GET "+g.away+"wallet")
 }
 
+// The last release's own load generator runs beside this one's client, and neither may lose or repeat a write (U1 to U3).
+//
 //ci:cores 6
-func TestRollFromTheLastRelease(t *testing.T) { testRollFrom(t, lastRelease) }
-
-//ci:cores 6
-func TestRollFromFormat9(t *testing.T) { testRollFrom(t, releaseOfFormat9) }
-
-// testRollFrom runs a release's own load generator beside this one's client, and neither may lose or repeat a write (U1 to U3).
-func testRollFrom(t *testing.T, commit string) {
+func TestRollFromTheLastRelease(t *testing.T) {
 	t.Parallel()
-	old, this := clustertest.ReleaseBinary(t, commit), clustertest.Binary(t)
+	old, this := clustertest.ReleaseBinary(t, lastRelease), clustertest.Binary(t)
 	// With that retention the heads log their running time every few seconds (F4), so the last release meets such entries.
-	c := clustertest.StartRelease(t, commit, cluster.Config{Settings: view.Settings{Chains: 2, RequestRetention: 2 * time.Minute}})
-	k := &keepsake{t: t, conn: plain(t, c), lasting: true, level: levelOf(commit)}
+	c := clustertest.StartRelease(t, lastRelease, cluster.Config{Settings: view.Settings{Chains: 2, RequestRetention: 2 * time.Minute}})
+	k := &keepsake{t: t, conn: plain(t, c), lasting: true, allKinds: true}
 	k.add("before")
 	ledger, finishBench := newLedger(t, c), startBenchOf(t, old, c)
 	step := func(name string, events func()) {
@@ -270,7 +259,7 @@ func testRollFrom(t *testing.T, commit string) {
 	}
 	step("halfway", func() { install(this, slices.Concat(c.Managers()[:2], c.Nodes()[:3])...) })
 	step("forward", func() { install(this, slices.Concat(c.Managers()[2:], c.Nodes()[3:])...) })
-	expectFormat(t, c, levelOf(commit))
+	expectFormat(t, c, format.Known.Oldest)
 	step("back", func() { install(old, c.Processes()...) })
 	step("again", func() { install(this, slices.Concat(c.Nodes(), c.Managers())...) })
 	if result := finishBench(); !result.Ledger.Correct || result.Writes.Count == result.Writes.Failed {
@@ -320,8 +309,8 @@ func expectRefusalOf(t *testing.T, binary, saying string, args ...string) {
 func TestAnOlderClusterIsToldTheStepToTake(t *testing.T) {
 	t.Parallel()
 	const step = "start them all on the newer release"
-	older, last, this := clustertest.ReleaseBinary(t, releaseOfFormat7), clustertest.ReleaseBinary(t, lastRelease), clustertest.Binary(t)
-	c := clustertest.StartRelease(t, releaseOfFormat7, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 2, Replicas: 3}})
+	older, last, this := clustertest.ReleaseBinary(t, releaseOfFormat9), clustertest.ReleaseBinary(t, lastRelease), clustertest.Binary(t)
+	c := clustertest.StartRelease(t, releaseOfFormat9, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 2, Replicas: 3}})
 	k := &keepsake{t: t, conn: plain(t, c)}
 	k.add("old")
 	node := c.Nodes()[0]

@@ -11,13 +11,13 @@ import (
 	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
-// The last release left no trace of a transfer within one chain, so after a split only its away half is left (B10).
+// The release of format 8 left no trace of a transfer within one chain, so after a split only its away half is left (B10).
 //
 //ci:long
-func TestABackupOfTheLastReleasePaysNoTransferTwiceAfterASplit(t *testing.T) {
+func TestABackupOfFormat8PaysNoTransferTwiceAfterASplit(t *testing.T) {
 	t.Parallel()
-	old, dir := clustertest.ReleaseBinary(t, lastRelease), filepath.Join(t.TempDir(), "backup")
-	c := clustertest.StartRelease(t, lastRelease, cluster.Config{Managers: 1, Nodes: 4, Settings: view.Settings{Chains: 1, Replicas: 2}})
+	old, dir := clustertest.ReleaseBinary(t, releaseOfFormat8), filepath.Join(t.TempDir(), "backup")
+	c := clustertest.StartRelease(t, releaseOfFormat8, cluster.Config{Managers: 1, Nodes: 4, Settings: view.Settings{Chains: 1, Replicas: 2}})
 	const gift = "TRANSFER {b} gift 4 GIVE {b}coins {a}coins 10"
 	k := &keepsake{t: t, conn: plain(t, c)}
 	k.write("OK", "SET {b}coins 100")

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
@@ -49,9 +48,6 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 		}
 		if status.Version == 0 {
 			return errors.New("there is no cluster yet; run `picket init`")
-		}
-		if c.Chains != nil && *c.Chains != status.Settings.Chains && status.Settings.Format < format.Nine { // An older manager passes over the field.
-			return fmt.Errorf("the number of chains was not changed; that needs format %d, so run `picket upgrade` first", format.Nine)
 		}
 		flags := status.Settings.Flags()
 		if home := status.Settings.HomeRegion; home != "" {

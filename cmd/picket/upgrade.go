@@ -16,31 +16,19 @@ type upgradeCommand struct {
 	Timeout time.Duration `default:"1m" help:"Give up after this long. Running it again carries on."`
 }
 
-const refusalChanges = "From format 9 on, every refusal starts with UNAVAILABLE, and no longer with TRYAGAIN or INDOUBT. " +
-	"Programs must retry it, with the same request ID. The earlier Go client and examples take it for a failure, " +
-	"so replace them before upgrading. A TRANSFER that lacks only goods which may yet be refunded ends in HELD, and no longer in REFUSED. " +
-	"See docs/pipelines.md."
-
 func (c *upgradeCommand) Help() string {
 	return "A new release keeps to the cluster's format until this is run, and until then it can be rolled back. " +
 		"Afterwards a release that does not know the new format refuses to start. " +
-		"Every manager, and every node that is not lost, must be running the new release.\n\n" + refusalChanges
+		"Every manager, and every node that is not lost, must be running the new release."
 }
 
 func (c *upgradeCommand) Run(ctx context.Context) error {
 	level := cmp.Or(c.Format, format.Known.Newest)
 	return c.withClient(ctx, c.Timeout, func(ctx context.Context, client *control.Client) error {
-		before, err := client.Await(ctx, func(*control.Status) bool { return true })
-		if err != nil {
-			return err
-		}
 		if err := client.Upgrade(ctx, level, printWaiting); err != nil {
 			return err
 		}
 		fmt.Println("the cluster uses format", level)
-		if before.Settings.Format < format.Nine && level >= format.Nine {
-			fmt.Println(refusalChanges)
-		}
 		return nil
 	})
 }

@@ -37,7 +37,7 @@ async function commit(store: Cluster, key: string, id: string, steps: Step[], pa
     } catch (error) {
       const { name, message } = error as Error;
       // Any other kind of error is the library's own, such as a broken connection.
-      if (name === "ReplyError" && !/^(UNAVAILABLE|TRYAGAIN|INDOUBT|MOVED|CLUSTERDOWN|NOSPACE|ERR max number of clients) /.test(message)) {
+      if (name === "ReplyError" && !/^(UNAVAILABLE|INDOUBT|MOVED|CLUSTERDOWN|NOSPACE|ERR max number of clients) /.test(message)) {
         if (message.startsWith("REFUSED")) throw new Refused(message);
         // If it speaks of another hash tag, OUTCOME may tell of another player.
         if (message.startsWith("IDREUSED") && !message.includes("another hash tag")) {

@@ -1,12 +1,11 @@
 package command
 
 import (
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 // A request may get its final reply from the receipt of an owner that its repeat need not name. It then leaves a
-// pointer to that receipt where the repeat will look (W10). A release of format 8 would take a pointer for a receipt.
+// pointer to that receipt where the repeat will look (W10).
 
 // turnedAwayField stands for a claim's very steps, under any routing key. No owner's field has its length.
 func (c *claim) turnedAwayField() []byte { return append([]byte{'a'}, c.digest[:markSize]...) }
@@ -23,8 +22,6 @@ func (x *execution) turnAway(t *txn, u use) error {
 	field := t.turnedAwayField()
 	if x.useAt(t.receiptKey, field).receipt != nil {
 		return nil
-	} else if x.turn.Format < format.Nine {
-		return errSlotHasID
 	}
 	x.draft.add(kv.Op{Kind: kv.Put, Key: t.receiptKey, Field: field, Value: pointerTo(u.field)})
 	return nil
@@ -32,7 +29,7 @@ func (x *execution) turnAway(t *txn, u use) error {
 
 // spendAtHome makes a transfer's receipt that of its home too, if the first to send its steps was their other side.
 func (x *execution) spendAtHome(t *transfer, u use) {
-	if x.turn.Format < format.Nine || u.receipt.listsAny(t.owners) {
+	if u.receipt.listsAny(t.owners) {
 		return
 	}
 	asked := t.claim

@@ -12,7 +12,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -29,8 +28,6 @@ var (
 	errReusedApplied = errors.New("IDREUSED applied, with other steps")
 	errReusedRefused = errors.New("IDREUSED refused, with other steps")
 	errReusedPending = errors.New("INDOUBT this request ID was used with other steps, by a transfer that is under way; send it again to learn how that ends")
-	// A release of format 8 would not find a second use of an ID, and would say that it was not applied.
-	errSlotHasID = OfAttempt(errors.New("ERR another hash tag of this slot has used this request ID; after `picket upgrade`, each tag has its own"))
 )
 
 // A mark is how a receipt lists an owner: the hash of its name, by which an erasure strikes the receipt out (X2).
@@ -220,11 +217,6 @@ func (u use) isOf(c *claim) bool {
 	return u.receipt != nil && c.digest != digest{} && u.receipt.digest() == c.digest
 }
 
-// mustWaitForUpgrade reports whether a new use would be its slot's second, which the cluster's format cannot hold.
-func (x *execution) mustWaitForUpgrade(u use) bool {
-	return u.receipt == nil && u.field != nil && x.turn.Format < format.Nine
-}
-
 // keep stores a receipt. In a later use of its ID, the other owners' fields point to the one that has it.
 func (x *execution) keep(key []byte, u use) {
 	x.draft.add(kv.Op{Kind: kv.Put, Key: key, Field: u.field, Value: u.receipt})
@@ -282,25 +274,12 @@ func (r receipt) reused() error {
 // isRepeat reports whether a request is answered by its ID alone.
 func (x *execution) isRepeat(c *claim) bool {
 	u := x.lookUp(c)
-	return u.receipt != nil || x.mustWaitForUpgrade(u) || expired(x.state, c.receiptKey)
-}
-
-// HasReceipts reports whether the rows have any.
-func HasReceipts(rows kv.Batch) bool {
-	for op := range rows.Ops() {
-		if isReceipt(op) {
-			return true
-		}
-	}
-	return false
+	return u.receipt != nil || expired(x.state, c.receiptKey)
 }
 
 // SpendAgain returns the effects that add rows to a restored chain. The receipts among them come from other chains,
 // which cannot know whether the ID has other uses in its slot. So each is given its place here. A tenant's comes with its signature as the field.
 func SpendAgain(state kv.Reader, turn kv.Turn, rows kv.Batch) (kv.Batch, error) {
-	if turn.Format < format.Nine {
-		return rows, nil
-	}
 	return restoreStep(state, turn, func(x *execution) {
 		for op := range rows.Ops() {
 			if isReceipt(op) {

@@ -104,23 +104,6 @@ func TestTransfersOfOneSlotEachHaveTheirOwnIDs(t *testing.T) {
 	})
 }
 
-// A release of format 8 knows only a receipt key's empty field.
-func TestASlotsSecondUseOfAnIDWaitsForTheUpgrade(t *testing.T) {
-	forBothKindsOfID(t, func(d *db, want func(...string)) {
-		d.format = format.Nine - 1
-		want("SET {c}w 1", "+OK", "TXN {a} ID 3 INCRBY {a}w 1", "*[:1]")
-		before := d.state.Dump()
-		want("TXN {b} ID 3 INCRBY {b}w 2", said(errSlotHasID), "TRANSFER {c} ID 4 GIVE {c}w {x}w 1", said(errSlotHasID), "OUTCOME {b} ID", "nil($-1)")
-		if !bytes.Equal(before, d.state.Dump()) {
-			t.Error("a second use is stored")
-		}
-		d.format = format.Nine
-		want("TXN {b} ID 3 INCRBY {b}w 2", "*[:2]", "TXN {a} ID 3 INCRBY {a}w 1", "*[:1]")
-		d.format = format.Nine - 1 // The next head has yet to hear of the upgrade.
-		want("TXN {b} ID 3 INCRBY {b}w 2", "*[:2]", "GET {b}w", `"2"`)
-	})
-}
-
 func TestTheFeedShowsEachUseOfAnIDOnce(t *testing.T) {
 	forBothKindsOfID(t, func(d *db, want func(...string)) {
 		want("TXN {a} ID 2 INCR {a}w", "*[:1]")
@@ -153,7 +136,7 @@ func TestARestoredChainSpendsIDsAgainBesideThoseThatItHas(t *testing.T) {
 		purchase := fmt.Sprintf("TXN {%s} gift 2 INCR {%[1]s}w", mates[0])
 		d.want(purchase, "*[:1]")
 		for range 2 {
-			effects, err := SpendAgain(d.state, kv.Turn{Format: format.Nine}, rows)
+			effects, err := SpendAgain(d.state, kv.Turn{Format: format.Known.Newest}, rows)
 			if err != nil {
 				t.Fatal(err)
 			}

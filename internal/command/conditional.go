@@ -8,12 +8,12 @@ import (
 )
 
 // These commands are newer than Redis 7.2, and behave as in Valkey 9.
-var conditionalSpecs = sinceFormatNine([]spec{
+var conditionalSpecs = []spec{
 	{name: "delifeq", args: "kv", write: true, growth: deletes, single: delifeq},
 	{name: "hgetdel", args: "kfff", more: "f", write: true, growth: removes, byField: true, single: hgetdel},
 	{name: "hgetex", args: "kfff", more: "f", write: true, byField: true, single: hgetex},
 	{name: "hsetex", args: "kvvvv", more: "v", write: true, single: hsetex},
-})
+}
 
 var errFieldsUncounted = errors.New("ERR numfields should be greater than 0 and match the provided number of fields")
 

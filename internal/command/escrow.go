@@ -11,7 +11,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -64,8 +63,6 @@ func (x *execution) runAway(t *transfer) error {
 	case is && t.patient:
 		t.lacking = held.leg
 		return ErrInEscrow
-	case is && x.turn.Format < format.Nine: // Until `picket upgrade`, programs need know no other word.
-		return held.leg.refusal(heldReason)
 	}
 	return err
 }

@@ -2,8 +2,6 @@ package command
 
 import (
 	"testing"
-
-	"github.com/tallow-arcade/picket/internal/model/format"
 )
 
 func TestAStackIsHeldWhetherItLeftWholeOrByCount(t *testing.T) {
@@ -21,15 +19,12 @@ func TestAStackIsHeldWhetherItLeftWholeOrByCount(t *testing.T) {
 func TestAPayeesShareIsNotHeldOnceTheSaleIsDone(t *testing.T) {
 	const next, short = "TRANSFER {buyer} next 4 GIVE {buyer}c {b}c 1", `-REFUSED step 1: GIVE has too little to take: key "{buyer}c", found "0"`
 	for _, c := range []struct {
-		item  string
-		level format.Level
-		want  string
-	}{{"level-9", format.Ten, short}, {"level-1", format.Ten, said(ErrInEscrow)}, {"level-9", format.Nine, said(ErrInEscrow)}} {
+		item string
+		want string
+	}{{"level-9", short}, {"level-1", said(ErrInEscrow)}} {
 		d := startSale(t, c.item)
-		d.format = c.level
 		d.finish(d.pending()[0].number)
 		d.want("SET {buyer}c 0", "+OK", next, c.want)
-		d.format = format.Ten
 		for _, p := range d.pending() {
 			d.finish(p.number)
 		}

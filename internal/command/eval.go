@@ -77,7 +77,7 @@ func (r *Request) parseScript(s *spec, args [][]byte) (call, error) {
 			return call{}, err
 		}
 	}
-	r.needsNine, r.hasScript = true, true
+	r.hasScript = true
 	return call{spec: s, args: args, keys: r.keys[first:]}, nil
 }
 
@@ -86,9 +86,6 @@ func (r *Request) Sources() [][]byte { return r.sources }
 
 // HasScript reports whether the request runs a script or a function.
 func (r *Request) HasScript() bool { return r.hasScript }
-
-// NeedsNine reports whether the request has a script, or a read as a step. A release of format 8 could neither run it nor read its receipt.
-func (r *Request) NeedsNine() bool { return r.needsNine }
 
 var evalName, evalReadOnlyName = []byte("EVAL"), []byte("EVAL_RO")
 

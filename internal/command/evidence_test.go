@@ -2,6 +2,8 @@ package command
 
 import (
 	"bytes"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
@@ -11,22 +13,21 @@ import (
 
 func TestTheFeedShowsEvidenceOnlyToAUserWhoMayReadIt(t *testing.T) {
 	const lookAlike = `REFUSED step 1: a value: key "k", found "v"`
-	pageAt := func(level kv.Turn) string {
-		state, feed := kv.NewMemory(), Feed{moves: true, users: true}
-		page := feed.appendHeader(nil, "cursor", 2)
-		for _, words := range [][]string{{"HSET", "{b}", "f", lookAlike}, txnOf("id", []string{"REQUIRE", "EQ", "x", "HGET", "{b}", "f"})} {
-			var r Request
-			words[1] = "{b}"
-			if err := r.Parse(toArgs(words...)); err != nil {
-				t.Fatal(err)
-			}
-			effects, _ := r.Execute(state, level, RESP2, nil)
-			state.Apply(effects)
-			page, _ = feed.appendEntry(page, kv.Entry{Effects: effects})
+	state, feed := kv.NewMemory(), Feed{moves: true, users: true}
+	page := feed.appendHeader(nil, "cursor", 2)
+	for _, words := range [][]string{{"HSET", "{b}", "f", lookAlike}, txnOf("id", []string{"REQUIRE", "EQ", "x", "HGET", "{b}", "f"})} {
+		var r Request
+		words[1] = "{b}"
+		if err := r.Parse(toArgs(words...)); err != nil {
+			t.Fatal(err)
 		}
-		return string(feed.appendFooter(page, 0, handOver{}))
+		effects, _ := r.Execute(state, kv.Turn{}, RESP2, nil)
+		state.Apply(effects)
+		page, _ = feed.appendEntry(page, kv.Entry{Effects: effects})
 	}
-	with, without := pageAt(kv.Turn{Format: format.Nine}), pageAt(kv.Turn{Format: format.Nine - 1}) // Format 8 keeps no evidence.
+	with := string(feed.appendFooter(page, 0, handOver{}))
+	const reason = "REFUSED step 1: REQUIRE EQ on HGET does not hold"
+	without := strings.Replace(with, string(AppendBulk(nil, reason+`: key "{b}", found `+strconv.Quote(lookAlike))), string(AppendBulk(nil, reason)), 1)
 	for rules, want := range map[string]string{"~* +@read": with, "~* +picket|feed": without, "~* +@read -hget": without} {
 		user, _ := acl.Limited("u", rules)
 		if got := string(PageFor(user, []byte(with), false)); got != want || with == without {
@@ -61,7 +62,7 @@ func effectsOf(t *testing.T, state *kv.Memory, words ...string) kv.Batch {
 	if err := r.Parse(toArgs(words...)); err != nil {
 		t.Fatal(err)
 	}
-	effects, _ := r.Execute(state, kv.Turn{Format: format.Nine}, RESP2, nil)
+	effects, _ := r.Execute(state, kv.Turn{Format: format.Known.Newest}, RESP2, nil)
 	state.Apply(effects)
 	return effects
 }

@@ -123,7 +123,6 @@ func (r *Request) parseQueued(t *transaction, words [][]byte) (q queued, err err
 	} else if len(r.keys) > 0 && q.txn.slot != r.slot {
 		return q, errCrossSlot
 	}
-	r.needsNine = r.needsNine || q.txn.needsNine
 	r.hasScript = r.hasScript || q.txn.hasScript
 	r.unbound = r.unbound || q.txn.unbound
 	r.slot, r.keys = q.txn.slot, append(r.keys, q.txn.keys...)
@@ -227,7 +226,7 @@ func (x *execution) readAmongWrites(c call, p Protocol, out []byte) []byte {
 
 func isLimit(err error) bool {
 	switch err {
-	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed, errNeedsNine, errTooManySources,
+	case errOverBudget, errWritesTooMuch, errReadsTooMuch, errVisitsTooMany, errTooMuchWork, errSinkClosed, errTooManySources,
 		errKeyTooLong, errFieldTooLong, errValueTooLong, errEntryTooLong, errGathersTooMuch, errLCSTooLarge:
 		return true
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -28,7 +27,7 @@ var errDeliveredBefore = errors.New("IDEXPIRED this transfer reached its other t
 
 // runAwayOnce is runAway, but for a repeat that the home has taken for a new transfer.
 func (x *execution) runAwayOnce(t *transfer) error {
-	if t.receiptKey[0] != kv.SpaceTimed || x.turn.Format < format.Ten {
+	if t.receiptKey[0] != kv.SpaceTimed {
 		return x.runAway(t)
 	}
 	stepsKey := t.fastIDKey(t.digest[:])

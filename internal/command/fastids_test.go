@@ -33,7 +33,7 @@ func carryAll(t *testing.T, p pair) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		effects, _ := settlement.Execute(p.home.state, kv.Turn{Time: p.home.now, Format: format.Ten}, RESP2, nil)
+		effects, _ := settlement.Execute(p.home.state, kv.Turn{Time: p.home.now, Format: format.Known.Newest}, RESP2, nil)
 		p.home.state.Apply(effects)
 	}
 }
@@ -42,7 +42,7 @@ func carryAll(t *testing.T, p pair) {
 func TestAFastIDPaysOnceThoughItsHomeHasLostIt(t *testing.T) {
 	for _, ahead := range []time.Duration{10 * time.Millisecond, 50 * time.Second, 100 * time.Hour} {
 		p := newPair(t)
-		p.home.format, p.away.format, p.away.now = format.Ten, format.Ten, p.home.now
+		p.home.format, p.away.format, p.away.now = format.Known.Newest, format.Known.Newest, p.home.now
 		id := idAt(p.home.now.Time().Add(ahead))
 		send := func(home, away string) {
 			p.home.want(fmt.Sprintf("TRANSFER {%s} %s NOWAIT 4 GIVE {%[1]s}coins {%[3]s}coins 50 4 GIVE {%[1]s}coins {c}coins 1", home, id, away), "+PENDING")
@@ -78,7 +78,7 @@ func TestAFastIDPaysOnceThoughItsRepeatHasOtherSteps(t *testing.T) {
 		"4 GIVE {a}coins {c}coins 1 4 GIVE {a}coins {b}coins 50",
 	} {
 		p := newPair(t)
-		p.home.format, p.away.format, p.away.now = format.Ten, format.Ten, p.home.now
+		p.home.format, p.away.format, p.away.now = format.Known.Newest, format.Known.Newest, p.home.now
 		id := idAt(p.home.now.Time().Add(time.Minute))
 		p.home.want("SET {a}coins 100", "+OK")
 		backup := p.home.state.Dump()
@@ -95,7 +95,7 @@ func TestAFastIDPaysOnceThoughItsRepeatHasOtherSteps(t *testing.T) {
 func TestOnlyAFastIDCostsARow(t *testing.T) {
 	for ahead, want := range map[time.Duration]bool{0: false, time.Millisecond: true} {
 		p := newPair(t)
-		p.home.format, p.away.format, p.away.now = format.Ten, format.Ten, p.home.now
+		p.home.format, p.away.format, p.away.now = format.Known.Newest, format.Known.Newest, p.home.now
 		p.away.want("SET {b}gems 1", "+OK")
 		p.carry(p.begin(idAt(p.home.now.Time().Add(ahead))))
 		got := false
@@ -116,7 +116,7 @@ func takeAs(t *testing.T, p pair, patterns, words string) string {
 	}
 	user, _ := acl.Limited("u", patterns+" +@all")
 	r.SetUser(user)
-	effects, reply := r.Execute(p.home.state, kv.Turn{Time: p.home.now, Format: format.Ten}, RESP2, nil)
+	effects, reply := r.Execute(p.home.state, kv.Turn{Time: p.home.now, Format: format.Known.Newest}, RESP2, nil)
 	p.home.state.Apply(effects)
 	return string(reply)
 }
@@ -143,7 +143,7 @@ func TestTheAwaySlotKnowsARepeatOfAFastIDAsItsHomeWould(t *testing.T) {
 	base.away.want("MSET t1:{b}stock 99 t2:{b}stock 99", "+OK")
 	backup, stock, id := base.home.state.Dump(), base.away.state.Dump(), idAt(base.home.now.Time().Add(time.Minute))
 	p := newPair(t)
-	p.home.format, p.away.format, p.home.now, p.away.now = format.Ten, format.Ten, base.home.now, base.home.now
+	p.home.format, p.away.format, p.home.now, p.away.now = format.Known.Newest, format.Known.Newest, base.home.now, base.home.now
 	take := func(o order) { takeAs(t, p, o.patterns, "TRANSFER "+o.key+" "+id+" NOWAIT "+o.steps) }
 	holdings := func() string { return p.away.say("MGET t1:{b}coins t1:{b}stock t2:{b}coins t2:{b}stock") }
 	for _, first := range orders {
@@ -181,7 +181,7 @@ func TestADeliveryWithAFastIDMayOvertakeAnother(t *testing.T) {
 		{"t1:{a} ID NOWAIT 4 GIVE t2:{a}coins t1:{b}coins 45", true, `"45"`},
 	} {
 		p := newPair(t)
-		p.home.format, p.away.format, p.away.now = format.Ten, format.Ten, p.home.now
+		p.home.format, p.away.format, p.away.now = format.Known.Newest, format.Known.Newest, p.home.now
 		id := idAt(p.home.now.Time().Add(time.Minute))
 		p.home.want("MSET t1:{a}coins 100 t2:{a}coins 100", "+OK")
 		backup := p.home.state.Dump()
@@ -203,7 +203,7 @@ func TestADeliveryWithAFastIDMayOvertakeAnother(t *testing.T) {
 
 func TestTenantsThatShareATagHaveTheirOwnFastIDs(t *testing.T) {
 	p := newPair(t)
-	p.home.format, p.away.format, p.away.now = format.Ten, format.Ten, p.home.now
+	p.home.format, p.away.format, p.away.now = format.Known.Newest, format.Known.Newest, p.home.now
 	id := idAt(p.home.now.Time().Add(time.Minute))
 	send := func(rules, tenant string, price int) {
 		takeAs(t, p, rules, fmt.Sprintf("TRANSFER %s:{a} %s NOWAIT 4 GIVE %[1]s:{a}coins %[1]s:{b}coins %[3]d", tenant, id, price))

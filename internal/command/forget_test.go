@@ -12,7 +12,7 @@ import (
 // C9. Each sale's first part has been settled, so only payees' parts are left.
 func TestPayeesPartsAreForgottenInPiecesToo(t *testing.T) {
 	p := newPair(t)
-	p.home.format, p.away.format = format.Ten, format.Ten
+	p.home.format, p.away.format = format.Known.Newest, format.Known.Newest
 	payee := "{c}" + strings.Repeat("x", 700)
 	const sales = 600
 	p.home.want(fmt.Sprint("SET {a}coins ", 2*sales), "+OK")

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"math"
 	"strconv"
-
-	"github.com/tallow-arcade/picket/internal/model/format"
 )
 
 // goods are what one step of a transfer moves. Each kind is a count that can be taken from
@@ -22,9 +20,8 @@ type goods struct {
 
 // goodsKind is a step that moves goods.
 type goodsKind struct {
-	name  string // in lower case
-	keys  int    // 2, or 1 if the goods go nowhere
-	since format.Level
+	name string // in lower case
+	keys int    // 2, or 1 if the goods go nowhere
 	*holding
 }
 
@@ -37,12 +34,12 @@ type holding struct {
 }
 
 var goodsKinds = []goodsKind{
-	{"give", 2, 0, &asNumber},
-	{"hgive", 2, 0, &asCount},
-	{"sgive", 2, 0, &asMember},
-	{"hmove", 2, format.Nine, &asField},
-	{"spend", 1, format.Nine, &asNumber},
-	{"hspend", 1, format.Nine, &asCount},
+	{"give", 2, &asNumber},
+	{"hgive", 2, &asCount},
+	{"sgive", 2, &asMember},
+	{"hmove", 2, &asField},
+	{"spend", 1, &asNumber},
+	{"hspend", 1, &asCount},
 }
 
 var asNumber = holding{

@@ -41,7 +41,7 @@ type db struct {
 }
 
 func newDB(t fatal) *db {
-	return &db{t: t, state: kv.NewMemory(), now: kv.Timestamp(time.Now().UnixMilli()), chains: 1, format: format.Nine, protocol: RESP2}
+	return &db{t: t, state: kv.NewMemory(), now: kv.Timestamp(time.Now().UnixMilli()), chains: 1, format: format.Known.Newest, protocol: RESP2}
 }
 
 func toArgs(words ...string) (args [][]byte) {

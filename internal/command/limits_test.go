@@ -130,7 +130,7 @@ func TestNumbersThatAreSlowToReadSpendTheBudget(t *testing.T) {
 			t.Fatal(err)
 		}
 		budget := kv.Budget(32)
-		if r.Execute(kv.NewMemory(), kv.Turn{Budget: &budget, Format: format.Nine}, RESP2, nil); !budget.Spent() {
+		if r.Execute(kv.NewMemory(), kv.Turn{Budget: &budget, Format: format.Known.Newest}, RESP2, nil); !budget.Spent() {
 			t.Errorf("%.30q leaves %d", words, budget)
 		}
 	}

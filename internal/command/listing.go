@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -35,9 +34,6 @@ func isListing(op kv.Op) bool {
 
 // KeepListings returns the effects that store a slot's listings, out of rows from outside this process.
 func KeepListings(state kv.Reader, turn kv.Turn, slot view.Slot, rows kv.Batch) (effects kv.Batch) {
-	if turn.Format < format.Nine { // There are no traces either.
-		return nil
-	}
 	for op := range rows.Ops() {
 		if isListing(op) && !IsOutside(op.Key, view.Range{First: slot, Last: slot}) && !expired(state, op.Key) {
 			effects.Add(op)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -37,9 +36,7 @@ func serialIn(b []byte) Serial {
 // post puts each part of a transfer in the outbox.
 func (x *execution) post(t *transfer) {
 	number := max(LastSerial(x.state)+1, Serial(max(x.now(), 0))<<serialCounterBits)
-	if x.turn.Format >= format.Nine {
-		t.signature = scopedSignature(x.user)
-	}
+	t.signature = scopedSignature(x.user)
 	for i := range 1 + len(t.payees) {
 		one := t.only(part{index: i})
 		x.putParcel(one, number+Serial(i))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -199,7 +198,7 @@ func (x *execution) endPart(t *transfer) (verdict result, last bool) {
 	for i, h := range t.payees {
 		if number := parts.serial(x.state, i+1); number != 0 { // A restore may have settled it first.
 			x.storeParcel(number, h.slot, part{index: i + 1, verdict: t.outcome}.insertIn(t.signature.insertIn(t.args)))
-			if t.outcome.is(outcomeDone) && x.turn.Format >= format.Ten {
+			if t.outcome.is(outcomeDone) {
 				x.releaseShare(t, i+1, number)
 			}
 		}

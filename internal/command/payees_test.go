@@ -72,7 +72,7 @@ func TestASaleEndsAlikeFromEveryStage(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			if err := FinishTransfers(exported.state, exported.state.Apply, kv.Turn{Format: format.Nine}, unsettled); err != nil {
+			if err := FinishTransfers(exported.state, exported.state.Apply, kv.Turn{Format: format.Known.Newest}, unsettled); err != nil {
 				t.Fatal(err)
 			}
 			exported.wantSale(outcome == "+DONE")
@@ -159,12 +159,6 @@ func TestATradeThatCouldNotEndDoesNotStart(t *testing.T) {
 	} {
 		newDB(t).want("SET {a}c 100", "+OK", start+steps, said(err), "GET {a}c", `"100"`)
 	}
-	d := newDB(t)
-	d.format = format.Nine - 1
-	for _, steps := range []string{"4 GIVE {a}c {c}c 1", "3 SPEND {a}c 1", "4 HSPEND {b}h f 1", "5 HMOVE {b}h {a}h f v", "6 HGIVE {b}h {a}h f 1 PRUNE"} {
-		d.want(start+steps, said(OfAttempt(errNeedsNine)))
-	}
-	d.want("TXN {a} id 3 SPEND {a}c 1", said(OfAttempt(errNeedsNine)), "OUTCOME {a} id", "nil($-1)")
 }
 
 func TestAPayeeIsCheckedAsTheAwayHalfIs(t *testing.T) {

@@ -28,11 +28,6 @@ func (r *Request) Permit(sent [][]byte) error {
 	return r.body.permit(r.user, sent)
 }
 
-// HasIDOrTag reports whether the request is about a request ID or a whole tag, so that its run has to know a tenant's keys.
-func (r *Request) HasIDOrTag() bool {
-	return r.HasID() || r.plain.spec == &outcomeSpec || r.plain.spec != nil && r.plain.wholeTag
-}
-
 // permit checks a command that was sent under the given name. With no carrier, it stands by itself.
 func (s step) permit(user *acl.User, carrier, name string) error {
 	c, permit := s.call, user.Permit

@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -52,7 +51,7 @@ type witness interface{ showsEvidenceTo(*acl.User) bool }
 
 // explained adds a refusal's evidence to its text, if the request's user may see it.
 func (x *execution) explained(w witness, err error) error {
-	if r, is := err.(refused); is && x.turn.Format >= format.Nine && (!x.user.HasRules() || w.showsEvidenceTo(x.user)) {
+	if r, is := err.(refused); is && (!x.user.HasRules() || w.showsEvidenceTo(x.user)) {
 		return refused{reason: r.reason + r.evidence}
 	}
 	return err

@@ -8,7 +8,6 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
@@ -17,8 +16,6 @@ func TestARefusalsEvidenceIsShortText(t *testing.T) {
 	d.do("SET", key, "\"\r\n+OK\xff"+strings.Repeat("v", 1000))
 	want := `-REFUSED step 1: REQUIRE EQ on GET does not hold: key "` + key[:128] + `"..., found "\"\r\n+OK\xff` + strings.Repeat("v", 57) + `"...`
 	d.want("TXN {t} id 5 REQUIRE EQ x GET "+key, want, "DEL "+key, ":1", "TXN {t} id 5 REQUIRE EQ x GET "+key, want, "OUTCOME {t} id", want)
-	d.format = format.Nine - 1
-	d.want("TXN {t} early 5 REQUIRE EQ x GET "+key, "-REFUSED step 1: REQUIRE EQ on GET does not hold")
 }
 
 func TestNoEvidenceOutlastsAnErasure(t *testing.T) {

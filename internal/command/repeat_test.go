@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/command/script"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
@@ -50,16 +49,6 @@ func TestStepsWithNoSourceAreNotTurnedAwayForGood(t *testing.T) {
 		want("TXN {a} ID 3 INCRBY {a}w x", said(inStep(1, errNotInteger)), "TAGERASE {a}", "*[:0 :0]")
 		want("TXN {a} ID 4 EVALSHA "+strings.Repeat("a", 40)+" 1 {b}w", said(OfAttempt(ErrNoScript)))
 	})
-}
-
-func TestARefusalThatFormat8CannotStoreIsNotFinal(t *testing.T) {
-	forBothKindsOfID(t, func(d *db, want func(...string)) {
-		d.format = format.Nine - 1
-		want("TXN {a} ID 3 INCRBY {a}w x", said(inStep(1, errNotInteger)), "TXN {a} ID 2 INCR {b}w", said(errSlotHasID))
-	})
-	if text := errSlotHasID.Error(); strings.HasPrefix(text, "IDREUSED") || !strings.HasSuffix(text, "(this attempt only)") {
-		t.Errorf("this passes for final: %s", text)
-	}
 }
 
 func TestAnErasureLeavesNoFingerprintOfAScript(t *testing.T) {

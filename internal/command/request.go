@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -20,7 +19,6 @@ import (
 // and reusing one saves every allocation. It must not be copied, and is not safe for concurrent use.
 type Request struct {
 	slot      view.Slot
-	needsNine bool
 	hasScript bool
 	unbound   bool     // see Unbound
 	excused   bool     // it has been put off for visiting too many members: see runWhenOverdue
@@ -68,7 +66,7 @@ func (r *Request) Parse(args [][]byte) error {
 	r.keys, r.arena, r.plain, r.txn.steps = r.keys[:0], r.arena[:0], plain{}, r.txn.steps[:0]
 
 	r.words, r.body, r.sink, r.excused, r.seed = len(args), nil, nil, false, rand.Uint64()
-	r.slot, r.sources, r.needsNine, r.hasScript = 0, r.sources[:0], false, false // A script may have no key.
+	r.slot, r.sources, r.hasScript = 0, r.sources[:0], false // A script may have no key.
 	r.user, r.unbound = nil, false
 	size := 0
 	for _, arg := range args {
@@ -258,7 +256,7 @@ func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (
 	if x.err == ErrTransferPending && r.putOff == nil {
 		r.putOff = x.err
 	}
-	if turn.Format >= format.Nine && r.putOff == nil && !r.isWatch() { // Otherwise the effects are only expiry's.
+	if r.putOff == nil && !r.isWatch() { // Otherwise the effects are only expiry's.
 		x.signature = r.signature()
 	}
 	return x.finishWrite(), out

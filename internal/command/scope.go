@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
@@ -49,11 +48,6 @@ func (x *execution) scopeSize(c *claim) int {
 		return 0
 	}
 	return overhead + len(c.receiptKey) + 2*len(x.user.Keys().String())
-}
-
-// cannotKeepScope reports whether a release of format 8 may yet read the rows, and would take a scope for a receipt.
-func (x *execution) cannotKeepScope() bool {
-	return x.user.Keys() != nil && x.turn.Format < format.Nine
 }
 
 // concerns reports whether a use of the claim's ID with other steps has spent the ID for the claim.

@@ -43,7 +43,7 @@ func runAs(t *testing.T, user *acl.User, state *kv.Memory, request string) strin
 		t.Fatal(err)
 	}
 	r.SetUser(user)
-	effects, reply := r.Execute(state, kv.Turn{Format: format.Nine}, RESP2, nil)
+	effects, reply := r.Execute(state, kv.Turn{Format: format.Known.Newest}, RESP2, nil)
 	state.Apply(effects)
 	// A TXN on two tags may meet an earlier use under each. Neither lets it run, and it is told of whichever is stored first.
 	return strings.Replace(string(reply), errReusedPending.Error(), errReusedApplied.Error(), 1)
@@ -78,7 +78,7 @@ func TestAnErasureSparesOtherUsesOfAListedID(t *testing.T) {
 
 // The home chain is lost, and its restore has only the away chain's entries to spend the IDs from.
 func TestARestoredChainKeepsTenantsIDsApart(t *testing.T) {
-	turn := kv.Turn{Format: format.Nine}
+	turn := kv.Turn{Format: format.Known.Newest}
 	home, away, restored := kv.NewMemory(), kv.NewMemory(), kv.NewMemory()
 	as := func(title string, state *kv.Memory, request string) string {
 		user, _ := acl.Limited(title, "~"+title+":* +@all")

@@ -3,7 +3,6 @@ package command
 import (
 	"encoding/binary"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
@@ -22,7 +21,7 @@ func countIn(state kv.Reader, key []byte) int64 {
 // storeSize adds the keys that a write has made to the count.
 func (x *execution) storeSize() {
 	key := sizeKey
-	if x.turn.Format >= format.Nine && kv.IsLost(x.state, sizeKey) {
+	if kv.IsLost(x.state, sizeKey) {
 		key = sizeChangeKey
 	}
 	x.value = binary.AppendVarint(x.value[:0], countIn(x.state, key)+x.keysAdded)
@@ -31,7 +30,7 @@ func (x *execution) storeSize() {
 
 // addToSize returns the effect that changes the count, for an entry that makes and removes no key of the chain's own.
 func addToSize(state kv.Reader, keys int64) kv.Batch {
-	x := beginWrite(state, kv.Turn{Format: format.Nine})
+	x := beginWrite(state, kv.Turn{})
 	x.keysAdded = keys
 	return x.finishWrite()
 }

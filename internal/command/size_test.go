@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
@@ -22,20 +21,18 @@ func (c *countLost) Get(key, field []byte) ([]byte, bool) {
 }
 
 func TestKeysAreCountedElsewhereWhileTheCountIsLost(t *testing.T) {
-	for _, level := range []format.Level{format.Nine - 1, format.Nine} {
-		d := newDB(t)
-		d.do("MSET", "{p}a", "1", "{p}b", "2")
-		for _, words := range [][]string{{"MSET", "{p}c", "3", "{p}d", "4"}, {"DEL", "{p}a"}} {
-			state := &countLost{Reader: d.state}
-			if err := d.request.Parse(toArgs(words...)); err != nil {
-				t.Fatal(err)
-			}
-			effects, _ := d.request.Execute(state, kv.Turn{Time: d.now, Format: level}, RESP2, nil)
-			if d.state.Apply(effects); state.met != (level < format.Nine) { // The earlier release would not add the two up.
-				t.Errorf("at format %d, %s has read the count: %t", level, words[0], state.met)
-			}
+	d := newDB(t)
+	d.do("MSET", "{p}a", "1", "{p}b", "2")
+	for _, words := range [][]string{{"MSET", "{p}c", "3", "{p}d", "4"}, {"DEL", "{p}a"}} {
+		state := &countLost{Reader: d.state}
+		if err := d.request.Parse(toArgs(words...)); err != nil {
+			t.Fatal(err)
 		}
-		d.do("SET", "{p}e", "5")
-		d.checkCounts()
+		effects, _ := d.request.Execute(state, kv.Turn{Time: d.now}, RESP2, nil)
+		if d.state.Apply(effects); state.met {
+			t.Errorf("%s has read the count", words[0])
+		}
 	}
+	d.do("SET", "{p}e", "5")
+	d.checkCounts()
 }

@@ -1,14 +1,11 @@
 package command
 
 import (
-	"errors"
 	"fmt"
-
-	"github.com/tallow-arcade/picket/internal/model/format"
 )
 
 // A removal writes the pages that it leaves, which are more than the member. So only DEL is sure to work on a disk with no reserve.
-var sortedSpecs = sinceFormatNine([]spec{
+var sortedSpecs = []spec{
 	{name: "zcard", args: "k", single: zcard},
 	{name: "zscore", args: "kf", single: zscore},
 	{name: "zmscore", args: "kf", more: "f", list: zmscore},
@@ -42,7 +39,7 @@ var sortedSpecs = sinceFormatNine([]spec{
 	{name: "zunionstore", args: "knk", more: "v", write: true, badKeyCount: badInputCount, single: sortedUnion.store},
 	{name: "zinterstore", args: "knk", more: "v", write: true, badKeyCount: badInputCount, single: sortedIntersection.store},
 	{name: "zdiffstore", args: "knk", more: "v", write: true, badKeyCount: badInputCount, single: sortedDifference.store},
-})
+}
 
 func badInputCount(name string, word []byte) error {
 	switch n, ok := parseInt(word); {
@@ -59,46 +56,4 @@ func badPopCount(_ string, word []byte) error {
 		return errNoKeys
 	}
 	return errSyntax
-}
-
-// errNeedsNine passes with an upgrade, so it does not spend a request ID.
-var errNeedsNine = errors.New("ERR this command needs format 9, since the cluster may still be rolled back to a release that could not read what it stores; " +
-	"run `picket upgrade`")
-
-// sinceFormatNine has the writes among the commands refused while a release of format 8 may yet have to read their rows or receipts (U1).
-func sinceFormatNine(specs []spec) []spec {
-	for i := range specs {
-		s, run := &specs[i], specs[i].single
-		if s.since = format.Nine; !s.write {
-			continue
-		}
-		s.single = func(x *execution, c call) result {
-			if x.turn.Format < format.Nine {
-				x.fail(errNeedsNine)
-				return null
-			}
-			return run(x, c)
-		}
-	}
-	return specs
-}
-
-// needsFormat returns the level from which every release can parse the transfer. It lies in the outbox, and is sent to another chain.
-func (t *transfer) needsFormat() (level format.Level) {
-	if len(t.payees) > 0 {
-		return format.Nine
-	}
-	for _, legs := range [...][]leg{t.home.legs, t.away.legs} {
-		for i := range legs {
-			switch g := legs[i].goods; {
-			case g == nil:
-				level = max(level, legs[i].step.since)
-			case g.prunes:
-				level = max(level, format.Nine)
-			default:
-				level = max(level, g.since)
-			}
-		}
-	}
-	return level
 }

@@ -165,7 +165,7 @@ func TestRankingCostsAFewLookupsAndSmallWrites(t *testing.T) {
 			var r Request
 			r.Parse(toArgs(strings.Fields(line)...))
 			state.gets, state.scanned = 0, 0
-			effects, reply := r.Execute(state, kv.Turn{Format: format.Nine}, RESP2, nil)
+			effects, reply := r.Execute(state, kv.Turn{Format: format.Known.Newest}, RESP2, nil)
 			if reply[0] == '-' || state.scanned > 0 || state.gets > 3+paths*(1+2*levels) || len(effects) > 2500 {
 				t.Errorf("%s among %d: %q, with %d gets, %d scanned and %d bytes of effects", line, members, reply, state.gets, state.scanned, len(effects))
 			}
@@ -195,22 +195,6 @@ func TestScoresAreWrittenAsRedisDoes(t *testing.T) {
 	}
 }
 
-func TestSortedSetsWaitForTheUpgradeAndSpendNoID(t *testing.T) {
-	d := newDB(t)
-	d.say("SET {a}coins 5")
-	d.format = format.Nine - 1
-	txn, transfer := "TXN {a} id 2 INCR {a}n 4 ZADD {a}z 1 a", "TRANSFER {a} gift NOWAIT 4 GIVE {a}coins {b}coins 1 5 REQUIRE EQ 0 ZCARD {b}z"
-	for _, line := range []string{"ZADD {a}z 1 a", "ZMPOP 1 {a}z MIN", "ZUNIONSTORE {a}z 1 {a}y", txn, ExecName + " 0 2 INCR {a}n 4 ZADD {a}z 1 a", "TXN {a} id 2 ZPOPMIN {a}z", transfer} {
-		if got := d.say(line); !strings.Contains(got, "picket upgrade") || d.effects != nil {
-			t.Errorf("%s: %s, with the effects %q", line, got, d.effects)
-		}
-	}
-	d.want("ZCARD {a}z", ":0")
-	d.format = format.Nine
-	d.want(txn, "*[:1 :1]")
-	d.want(transfer, "+PENDING")
-}
-
 func TestAFullDiskTakesOnlyRemovalsFromASortedSet(t *testing.T) {
 	d := newDB(t)
 	d.rankPlayers("{t}z", 100)
@@ -220,7 +204,7 @@ func TestAFullDiskTakesOnlyRemovalsFromASortedSet(t *testing.T) {
 	} {
 		for i, exhausted := range []bool{false, true} {
 			d.request.Parse(toArgs(strings.Fields(line)...))
-			effects, reply := d.request.Execute(d.state, kv.Turn{Format: format.Nine, FullMember: "n1", Exhausted: exhausted}, RESP2, nil)
+			effects, reply := d.request.Execute(d.state, kv.Turn{Format: format.Known.Newest, FullMember: "n1", Exhausted: exhausted}, RESP2, nil)
 			if want[i] != (len(effects) > 0) || want[i] == bytes.HasPrefix(reply, []byte("-NOSPACE")) {
 				t.Errorf("%s, exhausted %v: %q", line, exhausted, reply)
 			}

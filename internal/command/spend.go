@@ -8,10 +8,10 @@ import (
 
 // SPEND and HSPEND exist only as steps. A transfer runs them as goods that go nowhere. These are their forms in a TXN,
 // which has no refund, and so minds neither deadlines nor held goods.
-var spendSpecs = sinceFormatNine([]spec{
+var spendSpecs = []spec{
 	{name: "spend", args: "kv", write: true, single: spendGoods},
 	{name: "hspend", args: "kfv", write: true, byField: true, single: spendGoods},
-})
+}
 
 const tooLittle = "has too little to take"
 

@@ -3,8 +3,6 @@ package command
 import (
 	"slices"
 	"strings"
-
-	"github.com/tallow-arcade/picket/internal/model/format"
 )
 
 // spec describes a command that runs on one slot.
@@ -21,8 +19,6 @@ type spec struct {
 	streams    bool   // its keys follow the word STREAMS: see xread.go
 	names      naming // of a script
 	byField    bool   // it sees nothing of a hash but the fields that it names
-	// since is the format level from which every release knows it, or 0.
-	since format.Level
 	// badKeyCount words the error for an argument n that is not from 1 to the number of words after it.
 	badKeyCount func(name string, word []byte) error
 
@@ -33,7 +29,7 @@ type spec struct {
 
 var specs = slices.Concat(firstSpecs, sortedSpecs, conditionalSpecs, []spec{xreadSpec})
 
-// firstSpecs are the commands that a release of format 8 has too.
+// firstSpecs are the commands on keys, strings, hashes, sets and streams.
 var firstSpecs = []spec{
 	{name: "get", args: "k", single: get},
 	{name: "mget", args: "k", more: "k", list: mget},

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -53,13 +52,8 @@ func (x *execution) take(t *transfer) result {
 		return failure(errIDExpired)
 	}
 	u := x.lookUp(&t.claim)
-	if x.mustWaitForUpgrade(u) {
-		return failure(errSlotHasID)
-	}
 	stored, known := u.receipt, u.receipt != nil
-	if !known && (x.turn.Format < t.needsFormat() || x.cannotKeepScope()) {
-		return failure(OfAttempt(errNeedsNine))
-	} else if !known {
+	if !known {
 		outcome := x.runHalf(func() error { return x.explained(t, waitIfHeld(x.takeAtHome(t))) }, outcomePending)
 		if outcome.is(failure(ErrInEscrow)) { // That passes, so it must not spend the ID.
 			return outcome
@@ -228,7 +222,7 @@ func (x *execution) deliver(t *transfer) result {
 		} else { // A restore of the home makes its receipt from this entry.
 			x.draft.add(kv.Op{Kind: kv.Delete, Key: digestKey, Field: slices.Concat(t.digest[:], t.owners[0].field())})
 		}
-		if t.origin == x.turn.Chain && t.home.slot != t.away.slot && first.is(outcomeDone) && x.turn.Format >= format.Nine && !expired(x.state, copyKey) {
+		if t.origin == x.turn.Chain && t.home.slot != t.away.slot && first.is(outcomeDone) && !expired(x.state, copyKey) {
 			x.leaveTraces(t)
 		}
 		x.raiseFloor(route, t.floor)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -182,11 +181,6 @@ func TestSoldOutIsNotSaidOfAUnitThatMayComeBack(t *testing.T) {
 		d.finish(number)
 		d.want("OUTCOME {rich} "+id, "-HELD HGIVE finds the goods held by transfers that may yet be refunded (TXN step 2)", "GET {rich}c", `"95"`)
 	}
-	d.format = format.Nine - 1
-	number := claim("{rich}", "{rich}", "before-the-upgrade")
-	d.now -= 3600_000
-	d.finish(number)
-	d.want("OUTCOME {rich} before-the-upgrade", "-REFUSED step 2: HGIVE finds the goods held by transfers that may yet be refunded")
 }
 
 func TestOutcomeGivesATxnsRefusal(t *testing.T) {

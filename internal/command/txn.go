@@ -104,7 +104,6 @@ func (r *Request) parseStep(words [][]byte) (s step, err error) {
 		return s, fmt.Errorf("ERR a step must be a command on keys, a script or REQUIRE, not '%s'", clip(words[0], 32))
 	default:
 		s.call, err = r.parseCall(spec, words[1:])
-		r.needsNine = r.needsNine || !required && !spec.write
 		return s, err
 	}
 }
@@ -128,23 +127,17 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 		return AppendError(out, errIDExpired.Error())
 	}
 	u := x.lookUp(&t.claim)
-	if x.mustWaitForUpgrade(u) {
-		return AppendError(out, errSlotHasID.Error())
-	}
 	seen := u.receipt != nil
-	if !seen && x.cannotKeepScope() {
-		return AppendError(out, OfAttempt(errNeedsNine).Error())
-	}
 	if !seen {
 		if err := t.unrunnable(); err != nil {
 			return AppendError(out, OfAttempt(err).Error())
 		}
 		x.protocol = p
 		u.receipt = x.runSteps(t, t.keepingSize(u)+t.listingSize()+x.scopeSize(&t.claim))
-		// A transfer passes, and so does an old format, so they must not spend the ID. And with too many tags, not even a refusal can be listed.
+		// A transfer passes, so it must not spend the ID. And with too many tags, not even a refusal can be listed.
 		if x.err == ErrTransferPending {
 			return AppendError(out, x.err.Error())
-		} else if x.err == errNeedsNine || u.receipt == nil {
+		} else if u.receipt == nil {
 			return AppendError(out, OfAttempt(x.err).Error())
 		}
 		x.keep(t.receiptKey, u)

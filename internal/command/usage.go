@@ -3,7 +3,6 @@ package command
 import (
 	"errors"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -41,7 +40,7 @@ func (r *Request) FirstKey() []byte {
 }
 
 // memorySpec is apart from specs, whose replies are those of Redis.
-var memorySpec = spec{name: "memory", args: "vk", more: "vv", since: format.Nine, single: memoryUsage}
+var memorySpec = spec{name: "memory", args: "vk", more: "vv", single: memoryUsage}
 
 func init() { specByName.add(&memorySpec) }
 

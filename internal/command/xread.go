@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
@@ -26,8 +25,8 @@ const lookName = "picket.xread"
 const MaxAwaited = 64
 
 var (
-	xreadSpec = spec{name: "xread", args: "vvv", more: "v", streams: true, since: format.Nine, list: xread}
-	lookSpec  = spec{name: "xread", args: "vvv", more: "v", streams: true, since: format.Nine, list: look}
+	xreadSpec = spec{name: "xread", args: "vvv", more: "v", streams: true, list: xread}
+	lookSpec  = spec{name: "xread", args: "vvv", more: "v", streams: true, list: look}
 )
 
 var (
@@ -86,7 +85,6 @@ func (r *Request) parseXread(s *spec, words [][]byte) (call, error) {
 			return call{}, err
 		}
 	}
-	r.needsNine = true // It may be forwarded, and a release of format 8 does not know it.
 	return call{spec: s, args: words, keys: r.keys[first:]}, nil
 }
 
@@ -165,9 +163,7 @@ func look(x *execution, c call, p Protocol, out []byte) []byte {
 }
 
 // Blocks reports whether the request is an XREAD with BLOCK, by itself.
-func (r *Request) Blocks() bool { return r.needsNine && r.hasBlock() }
-
-func (r *Request) hasBlock() bool {
+func (r *Request) Blocks() bool {
 	if s := r.plain.spec; s == nil || !s.streams {
 		return false
 	}

@@ -11,23 +11,22 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // Raft's entries and snapshots are JSON. With 16,384 chains one can be 30 MB, and a failover or a restart waits for it.
 // So each item of its long list has a line to itself, which any reader of JSON takes, and which lets all cores share the work.
-// From format 9 on, a large one is compressed too. journal/thousand-nodes.md has the measurements.
+// A large one is compressed too. journal/thousand-nodes.md has the measurements.
 
 const compressedAbove = 256 << 10
 
-func encodeDecision(d decision, level format.Level) ([]byte, error) {
+func encodeDecision(d decision) ([]byte, error) {
 	changes := d.Changes
 	if len(changes) == 0 {
 		return json.Marshal(d)
 	}
 	d.Changes = make([]plan.Change, 1)
-	return encodeLined(d, `"changes":[`, "{}", changes, level)
+	return encodeLined(d, `"changes":[`, "{}", changes)
 }
 
 func decodeDecision(data []byte) (d decision, err error) {
@@ -43,7 +42,7 @@ func encodeState(s state) ([]byte, error) {
 	}
 	s.Plan = new(*s.Plan)
 	s.Plan.Chains = make([]*plan.Chain, 1)
-	return encodeLined(s, `"chains":[`, "null", chains, s.Plan.Settings.Format)
+	return encodeLined(s, `"chains":[`, "null", chains)
 }
 
 func decodeState(data []byte) (*state, error) {
@@ -56,7 +55,7 @@ func decodeState(data []byte) (*state, error) {
 }
 
 // encodeLined encodes a frame, in which a list has this opening and one placeholder, and puts the items in its place.
-func encodeLined[T any](frame any, opening, placeholder string, items []T, level format.Level) ([]byte, error) {
+func encodeLined[T any](frame any, opening, placeholder string, items []T) ([]byte, error) {
 	encoded, err := json.Marshal(frame)
 	before, after, found := bytes.Cut(encoded, []byte(opening+placeholder))
 	if !found {
@@ -68,7 +67,7 @@ func encodeLined[T any](frame any, opening, placeholder string, items []T, level
 		return err
 	})
 	data := slices.Concat(before, []byte(opening+"\n"), bytes.Join(lines, []byte(",\n")), []byte("\n"), after)
-	if level >= format.Nine && len(data) > compressedAbove {
+	if len(data) > compressedAbove {
 		data = compressor().EncodeAll(data, nil)
 	}
 	return data, err

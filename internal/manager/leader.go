@@ -148,7 +148,7 @@ func (m *manager) decide(ctx context.Context, choose func(*state, sight) (decisi
 	if err != nil {
 		return err
 	}
-	entry, err := encodeDecision(d, before.Settings.Format)
+	entry, err := encodeDecision(d)
 	if err != nil || string(entry) == "{}" {
 		return err
 	}

@@ -3,7 +3,6 @@ package manager
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/top"
 	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/net/transport"
@@ -29,8 +27,6 @@ const (
 	maxTopBytes = 8 << 20
 )
 
-var errTopNeedsUpgrade = errors.New("the nodes say who is busiest from format 9 on; run `picket upgrade`")
-
 // lastTop is the latest report. The nodes are asked only while somebody watches, so this adds nothing to their own reports.
 type lastTop struct {
 	mu     sync.Mutex
@@ -44,9 +40,6 @@ func (m *manager) busiest(ctx context.Context, _ struct{}) (top.Report, error) {
 		return top.Report{}, err
 	}
 	cluster := m.machine.state().Plan
-	if cluster.Initialized() && cluster.Settings.Format < format.Nine {
-		return top.Report{}, errTopNeedsUpgrade
-	}
 	last := &m.lastTop
 	last.mu.Lock()
 	defer last.mu.Unlock()

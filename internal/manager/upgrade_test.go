@@ -13,10 +13,10 @@ import (
 
 func TestANewLeaderLetsAnUpgradeWaitForNodesThatItHasYetToHear(t *testing.T) {
 	s, began := &plan.State{Settings: view.DefaultSettings(), Chains: make([]*plan.Chain, 1)}, time.Now()
-	s.Settings.Cluster, s.Settings.Format, s.Settings.RequiredFormat = "c", 8, 8
+	s.Settings.Cluster, s.Settings.Format, s.Settings.RequiredFormat = "c", 10, 10
 	processes := plan.Formats{"node n1": format.Known, "node n2": {}}
 	after := func(leading time.Duration) (decision, error) {
-		return requireFormat(s, format.Nine, processes, sight{seen: plan.NewObservations(began), now: began.Add(leading)})
+		return requireFormat(s, format.Eleven, processes, sight{seen: plan.NewObservations(began), now: began.Add(leading)})
 	}
 	for leading, wantFinal := range map[time.Duration]bool{12 * time.Millisecond: false, 3 * time.Second: true} {
 		_, err := after(leading)

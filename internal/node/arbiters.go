@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
@@ -78,10 +77,7 @@ func (n *node) askArbiters() {
 		}
 		for _, addr := range addrs {
 			request := control.ArbiterRequest{Cluster: m.Settings.Cluster, To: to, Asker: n.Info.Name, Views: refs, Lease: m.Settings.Lease}
-			if m.Settings.Format >= format.Nine {
-				request = request.Packed()
-			}
-			n.asks.client.Call(addr, request, func(promised []view.Ref) { n.onPromises(to, asked, request.Lease, promised) })
+			n.asks.client.Call(addr, request.Packed(), func(promised []view.Ref) { n.onPromises(to, asked, request.Lease, promised) })
 		}
 	}
 }

@@ -51,7 +51,6 @@ func (n *node) onMap(m *view.Map) error {
 	defer c.assigning.Unlock()
 	c.chains.grow(len(m.Chains))
 	c.changeMap(func(old *view.Map) *view.Map { return m.WithReleased(old.Released()...) })
-	c.mesh.SetFormat(m.Settings.Format)
 	if c.assigned != nil && c.assigned.Settings != m.Settings {
 		c.assigned = nil // The settings concern every chain.
 	}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/sys/durable"
@@ -47,9 +46,6 @@ func (n *node) incarnations() (all []view.Incarnation) {
 
 // bidFarewell takes this process's incarnations. It must serve nothing afterwards.
 func (n *node) bidFarewell(ended []view.Incarnation) {
-	if n.store.Format() < format.Nine {
-		return
-	}
 	encoded, _ := json.Marshal(farewell{Machine: n.Info.Machine, Ended: ended}) // It is a name and numbers.
 	if err := durable.ReplaceFile(filepath.Join(n.Dir, farewellFile), durable.Seal(encoded)); err != nil {
 		n.Logger.Warn("cannot store that this process has stopped", "error", err)

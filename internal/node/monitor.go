@@ -130,7 +130,7 @@ func (n *node) trafficMeter() func() control.Traffic {
 	return func() control.Traffic {
 		stats, seconds := n.server.Stats(), time.Since(since).Seconds()
 		failures := func(s traffic.Stats) uint64 {
-			return s.Errors["UNAVAILABLE"] + s.Errors["TRYAGAIN"] + s.Errors["INDOUBT"]
+			return s.Errors["UNAVAILABLE"] + s.Errors["INDOUBT"]
 		}
 		memory, space, clock := n.store.Memory(), n.store.Space(), n.clock.Read().Status
 		_, repeated := n.store.Misses()

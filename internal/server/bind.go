@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/server/functions"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
 )
@@ -20,7 +19,7 @@ func (c *conn) bind(request pipeline.Request, noWait bool) (pipeline.Request, er
 	if node.Chains() == 0 && !c.backedUp {
 		c.awaitMap()
 	}
-	if node.Chains() == 0 || node.Format() < format.Nine {
+	if node.Chains() == 0 {
 		return request, nil
 	}
 	catalog := c.server.commands.Functions.Leased()

@@ -132,8 +132,6 @@ func TestWhereAReadDoesNotBlock(t *testing.T) {
 			wantWithin(0, "-CROSSSLOT...", "-ERR Invalid stream ID...", "+OK", "-WRONGTYPE...")
 		client.send("XREAD BLOCK 0 STREAMS" + strings.Repeat(" 0", 2*65)).want("-ERR XREAD with BLOCK takes at most 64 streams")
 		client.send("COMMAND GETKEYS XREAD COUNT 1 STREAMS a b 0 0", "PICKET NOWAIT", read).want("*2 $1 a $1 b", "+OK", "-WOULDWAIT...")
-		c.nodes["a"].Map().Settings.Format = 8
-		client.send(read).want("-ERR scripts, and reads as steps of a TXN, need format 9, as does XREAD...")
 		c.wantNoWaits()
 	})
 }

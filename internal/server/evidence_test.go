@@ -18,7 +18,7 @@ func TestOutcomeShowsEvidenceOnlyToAUserWhoMayReadIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		c := newCluster(t, Options{Users: users})
-		c.chains[0].format, c.chains[1].format = format.Nine, format.Nine
+		c.chains[0].format, c.chains[1].format = format.Known.Newest, format.Known.Newest
 		c.connect("a").send("AUTH shop p", "HSET t1:{b} email secret", "TXN t1:{b} id 6 REQUIRE EQ x HGET t1:{b} email 2 INCR t1:{b}n").
 			want("+OK", ":1", "-REFUSED...")
 		for _, node := range []string{"a", "c", "d"} {

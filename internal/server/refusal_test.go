@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/redis"
@@ -49,61 +48,41 @@ func TestARefusalHasNoEffectAndIsForgotten(t *testing.T) {
 	}
 }
 
-func TestTheWordForARefusalChangesWithTheFormat(t *testing.T) {
-	const reason = " the chain is missing a member and the manager has no majority"
-	for _, test := range []struct {
-		head, own               format.Level // as the head has heard, and the client's node
-		greeting, plain, withID string
-	}{
-		{8, 8, "PING", "-UNAVAILABLE", "-INDOUBT"},
-		{9, 8, "PING", "-UNAVAILABLE", "-INDOUBT"},
-		{8, 8, "PICKET CLUSTER", "-TRYAGAIN", "-TRYAGAIN"},
-		{9, 8, "PICKET CLUSTER", "-TRYAGAIN", "-TRYAGAIN"},
-		{8, 9, "PING", "-UNAVAILABLE", "-UNAVAILABLE"},
-		{9, 9, "PICKET CLUSTER", "-UNAVAILABLE", "-UNAVAILABLE"},
-	} {
+func TestEveryCallerHearsOneWordForARefusal(t *testing.T) {
+	const refusal = "-UNAVAILABLE the chain is missing a member and the manager has no majority"
+	for _, greeting := range []string{"PING", "PICKET CLUSTER"} {
 		eachRoute(t, func(t *testing.T, c *cluster, node string) {
 			c.tell("a")
-			c.nodes["a"].Map().Settings.Format = test.head
-			c.nodes[node].Map().Settings.Format = test.own
 			c.chains[0].refusal = chain.ErrNoMajority
-			client := c.connect(node).send(test.greeting).want("...")
-			client.send("INCR b", "TXN b id 2 INCR b", claim("id", "swords")).want(test.plain+reason, test.withID+reason, test.withID+reason)
+			client := c.connect(node).send(greeting).want("...")
+			client.send("INCR b", "TXN b id 2 INCR b", claim("id", "swords")).want(refusal, refusal, refusal)
 		})
 	}
 }
 
-// A node of format 8 passes the word on to its client, and keeps its lanes in order only on TRYAGAIN.
-func TestAnotherNodeHearsTryAgainUntilTheUpgrade(t *testing.T) {
-	for level, word := range map[format.Level]string{8: "-TRYAGAIN ...", 9: refused} {
-		simulate(t, func(t *testing.T, c *cluster) {
-			c.nodes["a"].Map().Settings.Format = level
-			socket, _ := c.nodes["d"].DialForward(t.Context(), "a")
-			link, f := newClient(t, socket).send("HELLO 2").want("*..."), c.chains[0]
-			link.send("SET b 1 PX 1").want(":1", "+OK")
-			time.Sleep(time.Second)
-			f.doubtsClock.Store(true)
-			f.locked(func() { f.refusal = chain.ErrNoMajority })
-			link.send("TXN b id 2 INCR b").want(":2", word).send("TTL b").want(":3", word)
-			c.nodes["a"].known.Store(nil)
-			link.send("GET b").want(":4", "-TRYAGAIN ...")
-		})
-	}
+func TestAnotherNodeIsRefusedAsAClientIs(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		socket, _ := c.nodes["d"].DialForward(t.Context(), "a")
+		link, f := newClient(t, socket).send("HELLO 2").want("*..."), c.chains[0]
+		link.send("SET b 1 PX 1").want(":1", "+OK")
+		time.Sleep(time.Second)
+		f.doubtsClock.Store(true)
+		f.locked(func() { f.refusal = chain.ErrNoMajority })
+		link.send("TXN b id 2 INCR b").want(":2", refused).send("TTL b").want(":3", refused)
+		c.nodes["a"].known.Store(nil)
+		link.send("GET b").want(":4", refused)
+	})
 }
 
-func TestANodeWithNoMapGoesByItsFoldersFormat(t *testing.T) {
-	for level, word := range map[format.Level]string{0: "-INDOUBT", 8: "-INDOUBT", 9: "-UNAVAILABLE"} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newCluster(t, Options{FolderFormat: func() format.Level { return level }})
-			c.nodes["a"].known.Store(nil)
-			client := c.connect("a").send("TXN b id 2 INCR b", "MULTI", longSave, "EXEC")
-			client.want(word+" this node...", "+OK", "+QUEUED", refused)
-			c.tell("a")
-			client.send("GET b", "SET b 3").want("$-1", "+OK")
-		})
-	}
+func TestANodeWithNoMapRefuses(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.nodes["a"].known.Store(nil)
+		client := c.connect("a").send("TXN b id 2 INCR b", "EVAL return 1 b", "MULTI", longSave, "EXEC")
+		client.want("-UNAVAILABLE this node...", "-UNAVAILABLE this node...", "+OK", "+QUEUED", refused)
+		c.tell("a")
+		client.send("GET b", "SET b 3").want("$-1", "+OK")
+	})
 }
-
 func TestASlotStaysMovedUntilItIsThisNodesAgain(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		const moved = "-MOVED 3300 b:7000"

@@ -41,8 +41,6 @@ func TestNoMishapMakesAPaidOrderLookUnpaid(t *testing.T) {
 		"the library has grown": {order: orderByFunction, mishap: func(s scene) {
 			s.root.send(wire("FUNCTION", "LOAD", "REPLACE", payLibrary+strings.Repeat("-", 240<<10))).want("$4 shop")
 		}},
-		"the head is behind":    {order: "TXN t1:{b} id 4 ZADD t1:{b}z 1 m", mishap: func(s scene) { s.chains[0].format = 8 }},
-		"the node is behind":    {order: orderBySource, instead: "-ERR", mishap: func(s scene) { s.nodes["a"].Map().Settings.Format = 8 }},
 		"the user lost the key": {order: orderBySource, user: "t2", instead: "-NOPERM"},
 		"or the command":        {order: orderBySource, user: "shop", instead: "-NOPERM"},
 		"or may only read":      {order: "FCALL txn 1" + orderBySource[len("TXN"):], user: "viewer", instead: "-NOPERM"},
@@ -81,18 +79,6 @@ func TestEveryRequestAboutAnIDIsDeniedForThatAttemptOnly(t *testing.T) {
 		for _, request := range []string{orderBySHA, orderByFunction, "TRANSFER {b} id 4 GIVE {b} {a} 1", "OUTCOME {b} id"} {
 			c.connect("d").send(request).want("-NOAUTH Authentication required." + attemptOnly)
 			as("keyless").send(request).want("-NOPERM No permissions to access a key" + attemptOnly)
-		}
-	})
-}
-
-func TestANodeThatMayHaveMissedTheEndOfAnUpgradeAsksForARetry(t *testing.T) {
-	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
-		root := as("root").send(orderBySource).want("*1 :1")
-		settings := &c.nodes["a"].Map().Settings
-		settings.Format = 8
-		for settings.RequiredFormat = 9; settings.RequiredFormat <= 10; settings.RequiredFormat++ {
-			root.send(orderBySource).want("-INDOUBT...")
-			as("t1").send("OUTCOME t1:{b} id").want("-UNAVAILABLE...")
 		}
 	})
 }

@@ -44,17 +44,6 @@ func TestReadOnlyScriptsThatAreLongOrLarge(t *testing.T) {
 	})
 }
 
-func TestScriptsWaitForTheUpgrade(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.nodes["a"].Map().Settings.Format = 8
-		client := c.connect("a")
-		for _, request := range []string{"EVAL return 1 b", "EVAL_RO return 1 b", "TXN b id 2 GET b", "PICKET.EXEC 0 6 TXN b id 2 GET b"} {
-			client.send(request).want("-ERR scripts, and reads as steps of a TXN, need format 9...")
-		}
-		client.send("TXN b id 2 INCR b").want("*1 :1")
-	})
-}
-
 func TestAReadOnlyUserRunsOnlyReadOnlyScripts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, Options{Users: testUsers(t)})

@@ -44,7 +44,7 @@ func asTenants(t *testing.T, test func(t *testing.T, c *cluster, as func(user st
 					t.Fatal(err)
 				}
 				c := newCluster(t, Options{Users: users})
-				c.chains[0].format, c.chains[1].format = format.Nine, format.Nine
+				c.chains[0].format, c.chains[1].format = format.Known.Newest, format.Known.Newest
 				test(t, c, func(user string) *client { return c.connect(node).send("AUTH " + user + " p").want("+OK") })
 			})
 		})
@@ -127,16 +127,6 @@ func TestAShopWritesOnlyUnderRequestIDs(t *testing.T) {
 		shop := as("shop").send("TXN b id 5 REQUIRE GE 0 GET b 2 INCR b", "INCR b").want("*2 +OK :1", noCommand("shop", "incr"))
 		for _, step := range []string{"2 unlink b", "2 tagerase {b}", "2 get b", "3 eval return 0"} {
 			shop.send("TXN b other " + step).want(noCommand("shop", strings.Fields(step)[1]) + attemptOnly)
-		}
-	})
-}
-
-func TestTenantsWaitForTheUpgrade(t *testing.T) {
-	asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
-		c.nodes["a"].Map().Settings.Format = 8
-		t1 := as("t1").send("INCR t1:{b}", "INCR t2:{b}").want(":1", noKey)
-		for _, request := range []string{"TXN t1:{b} id 2 INCR t1:{b}", "OUTCOME t1:{b} id", "TAGEXPORT t1:{b}", "TRANSFER t1:{b} id 4 GIVE t1:{b} t1:{a} 1"} {
-			t1.send(request).want("-ERR request IDs and the TAG commands need format 9...")
 		}
 	})
 }

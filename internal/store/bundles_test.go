@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/engine"
@@ -35,7 +34,6 @@ func receipts(from, to int) (ops []kv.Op) {
 
 func openAtNine(t *testing.T, disk vfs.FS) *testStore {
 	s := open(t, testOptions(disk))
-	must(t, s.RequireFormat(format.Nine))
 	return s
 }
 
@@ -100,7 +98,6 @@ func TestBundledIDsAgainstModel(t *testing.T) {
 			defer func() { s.Close() }()
 			s.commit(1, log...)
 			must(t, s.flush())
-			must(t, s.RequireFormat(format.Nine))
 			commit := func() {
 				e := entry(view.Seq(len(log)+1), tr.ops()...)
 				log = append(log, e)
@@ -185,19 +182,15 @@ func TestABadBlockOfBundlesCostsOnlyItsOwnIDs(t *testing.T) {
 	s.expectWhole(1, log)
 }
 
-// A release of format 8 would not find an ID in a bundle, and would apply its request again.
-func TestOnlyAFolderOfFormatNineGetsBundles(t *testing.T) {
+func TestIDsAreStoredInBundles(t *testing.T) {
 	t.Parallel()
-	for _, level := range []format.Level{format.Nine - 1, format.Nine} {
-		disk := vfs.NewMem()
-		s := open(t, testOptions(disk))
-		must(t, s.RequireFormat(level))
-		s.commit(1, entry(1, receipts(0, 10)...))
-		must(t, s.Close())
-		inABundle := "w\x0e\x29" + requestID(0)[5:] + string(noise(0, 40)) + "\x0e\x29" + requestID(1)[5:]
-		if found := filesWith(t, disk, "node/data/state", inABundle); len(found) > 0 != (level == format.Nine) {
-			t.Errorf("at format %d, the bundle is in %q", level, found)
-		}
+	disk := vfs.NewMem()
+	s := open(t, testOptions(disk))
+	s.commit(1, entry(1, receipts(0, 10)...))
+	must(t, s.Close())
+	inABundle := "w\x0e\x29" + requestID(0)[5:] + string(noise(0, 40)) + "\x0e\x29" + requestID(1)[5:]
+	if len(filesWith(t, disk, "node/data/state", inABundle)) == 0 {
+		t.Error("no table has the bundle")
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -24,7 +23,6 @@ func withShortLog(t *testing.T, files vfs.FS) *testStore {
 	opts := testOptions(files)
 	opts.LogBytes = 64 << 10
 	s := open(t, opts)
-	must(t, s.RequireFormat(format.Ten))
 	return s
 }
 
@@ -153,7 +151,6 @@ func TestATableThatIsLostWithItsListCostsOnlyTheKeysThatNeedIt(t *testing.T) {
 	t.Parallel()
 	files := vfs.NewMem()
 	s := open(t, testOptions(files))
-	must(t, s.RequireFormat(format.Ten))
 	log := []kv.Entry{entry(1),
 		entry(2, slices.Concat(replaced("d000", noise(1000, 100)), replaced("d050", noise(1001, 100)), replaced("d099", nil))...),
 		entry(3, append(replaced("d099", []byte("anew")), put("d050", "more", nil))...)}

@@ -144,7 +144,7 @@ func (m *model) Flush(t *rapid.T) { must(t, m.store.flush()) }
 
 func (m *model) Sweep(t *rapid.T) { must(t, m.store.sweep()) }
 
-func (m *model) Upgrade(t *rapid.T) { must(t, m.store.RequireFormat(format.Nine)) }
+func (m *model) Upgrade(t *rapid.T) { must(t, m.store.RequireFormat(format.Known.Newest)) }
 
 func (m *model) Warm(*rapid.T) { m.store.Warm(context.Background()) }
 

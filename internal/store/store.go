@@ -215,7 +215,7 @@ func (s *Store) open() (err error) {
 	}
 	if s.engine, err = engine.Open(engine.Options{Dir: o.path(dataDir, stateDir), IncomingDir: o.path(dataDir, incomingDir),
 		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, BeforeTable: s.syncFiles,
-		Format: s.Format, Spare: s.spareBytes, NextBlob: func() uint32 { return uint32(s.blobs.NextID()) }, Damaged: s.noteDamage(Tables), Fail: s.check}); err != nil {
+		Spare: s.spareBytes, NextBlob: func() uint32 { return uint32(s.blobs.NextID()) }, Damaged: s.noteDamage(Tables), Fail: s.check}); err != nil {
 		return err
 	}
 	s.blobs.SkipTo(blob.FileID(s.engine.NextBlob()))

@@ -12,47 +12,42 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
-func TestColdWritesReadNoRecordsFromFormatNine(t *testing.T) {
+func TestColdWritesReadNoRecords(t *testing.T) {
 	t.Parallel()
 	const players = 1000
-	for _, level := range []format.Level{format.Nine - 1, format.Nine} {
-		var reads atomic.Int64
-		opts := testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
-				reads.Add(1)
-			}
-			return nil
-		})))
-		first, second := asRows(inGroup(players/2, "ledger")), []kv.Op{put(inGroup(players/2, "ledger"), "line", nil)}
-		for p := range players {
-			first = append(first, bulk(inGroup(p, "items"), 4096)...) // a block each
-			second = append(second, put(inGroup(p, "items"), "sword", []byte("1")), put(inGroup(p, "new"), "", []byte("2")))
+	var reads atomic.Int64
+	opts := testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
+			reads.Add(1)
 		}
-		log := []kv.Entry{entry(1, first...), entry(2, second...)}
-		s := open(t, opts)
-		must(t, s.RequireFormat(level))
-		s.commit(1, log[0])
-		must(t, s.Close())
-
-		s = open(t, opts)
-		reads.Store(0)
-		s.commit(1, log[1])
-		s.Chain(1).writeBack()
-		if got := reads.Load(); level == format.Nine && got > players/20 || level < format.Nine && got < players/2 {
-			t.Errorf("at format %d, writes to %d idle players took %d reads", level, players, got)
-		}
-		t.Logf("format %d: %d reads", level, reads.Load())
-		if !bytes.Equal(s.dump(1), stateAfter(log).Dump()) {
-			t.Errorf("at format %d, the state is wrong", level)
-		}
-		must(t, s.Close())
+		return nil
+	})))
+	first, second := asRows(inGroup(players/2, "ledger")), []kv.Op{put(inGroup(players/2, "ledger"), "line", nil)}
+	for p := range players {
+		first = append(first, bulk(inGroup(p, "items"), 4096)...) // a block each
+		second = append(second, put(inGroup(p, "items"), "sword", []byte("1")), put(inGroup(p, "new"), "", []byte("2")))
 	}
+	log := []kv.Entry{entry(1, first...), entry(2, second...)}
+	s := open(t, opts)
+	s.commit(1, log[0])
+	must(t, s.Close())
+
+	s = open(t, opts)
+	reads.Store(0)
+	s.commit(1, log[1])
+	s.Chain(1).writeBack()
+	if got := reads.Load(); got > players/20 {
+		t.Errorf("writes to %d idle players took %d reads", players, got)
+	}
+	if !bytes.Equal(s.dump(1), stateAfter(log).Dump()) {
+		t.Error("the state is wrong")
+	}
+	must(t, s.Close())
 }
 
 func (s *testStore) isRows(c view.ChainID, key string) bool {
@@ -64,7 +59,6 @@ func (s *testStore) isRows(c view.ChainID, key string) bool {
 func TestAKeyThatIsNeverReadStillBecomesRows(t *testing.T) {
 	t.Parallel()
 	s, _ := coldStore(t, put("dledger", "", nil))
-	must(t, s.RequireFormat(format.Nine))
 	for seq := view.Seq(2); !s.isRows(1, "dledger"); seq++ {
 		if seq > 1000 { // The chance of that is e to the -59.
 			t.Fatal("a megabyte is still one record")
@@ -79,7 +73,6 @@ func TestARecordThatGrewUnreadIsReadWholeAndThenBecomesRows(t *testing.T) {
 	key := inGroup(0, "ledger")
 	for _, before := range []string{"", "load", "write", "write load"} {
 		s, _ := coldStore(t, put(key, "", nil))
-		must(t, s.RequireFormat(format.Nine))
 		log := []kv.Entry{entry(1, append(bulk(key, 200<<10), put(key, "", nil))...)}
 		batch := s.engine.NewBatch(1)
 		for key, delta := range record.Deltas(new(record.Record), bulk(key, 200<<10)) {
@@ -112,7 +105,6 @@ func TestARecordThatGrewUnreadIsReadWholeAndThenBecomesRows(t *testing.T) {
 func TestUnreadWritesMatchAModel(t *testing.T) {
 	t.Parallel()
 	s, _ := coldStore(t)
-	must(t, s.RequireFormat(format.Nine))
 	want, seq, random := kv.NewMemory(), view.Seq(1), rand.New(rand.NewPCG(3, 4))
 	commit := func(ops ...kv.Op) {
 		seq++

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/model/view"
@@ -119,7 +118,7 @@ func (c *Chain) writeBackLocked() {
 		committed = 0
 	}
 	// Only this goroutine changes c.frozen, so it may look without the lock.
-	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id), format: c.store.Format()}
+	w := writeBack{Chain: c, batch: c.store.engine.NewBatch(c.id)}
 	w.forget(c.frozen.forgotten)
 	for key, ch := range c.frozen.inOrder() {
 		if w.write(key, ch); w.batch.Full() || w.reads >= maxBatchReads {
@@ -139,7 +138,6 @@ type writeBack struct {
 	batch   *engine.Batch
 	written []written // by the batch
 	reads   int
-	format  format.Level
 
 	last, firstID, lastID []byte // of the batch's keys, and of those in kv.SpaceTimed
 	finished              bool   // The batch is the last.
@@ -168,7 +166,7 @@ func (w *writeBack) forget(below []byte) {
 func (w *writeBack) write(key []byte, ch change) {
 	var stored record.Record
 	switch {
-	case w.format >= format.Nine && key[0] == kv.SpaceTimed && bytes.Compare(key, w.lastTimed) > 0 && w.batch.Bundle(key, ch.delta):
+	case key[0] == kv.SpaceTimed && bytes.Compare(key, w.lastTimed) > 0 && w.batch.Bundle(key, ch.delta):
 	case !engine.HasRecord(key):
 		w.batch.ChangeRows(key, ch.delta)
 	case ch.blind:
@@ -186,7 +184,7 @@ func (w *writeBack) writeUnknown(key []byte, ch change) (stored record.Record) {
 	// Only a write-back moves a key between a record and rows, so a stub in the cache is still true.
 	cached, _ := w.cached(new([]byte), key)
 	checksSize := ch.outgrown || rand.N(bytesPerSizeCheck) < len(ch.delta)
-	if w.format >= format.Nine && !cached.IsStub() && !checksSize && w.batch.ChangeUnread(key, ch.delta) {
+	if !cached.IsStub() && !checksSize && w.batch.ChangeUnread(key, ch.delta) {
 		if !ch.delta.IsWhole() {
 			return nil
 		}

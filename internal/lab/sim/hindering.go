@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
@@ -27,9 +26,6 @@ func (w *world) slowRegion() {
 
 // jamNode has one node's links lose every message that has entries.
 func (w *world) jamNode() {
-	if w.shape.settings.Format < format.Nine {
-		return
-	}
 	w.network.jammed = oneOf(w, w.nodes...)
 	w.tracef("the links of %v lose large packets", w.network.jammed)
 	w.checkLeftOut(func(n *node) bool { return n == w.network.jammed })

@@ -11,11 +11,11 @@ import (
 const quietNodes, quietChains = 5, 40
 
 // withQuietCluster runs a story in a cluster that has settled, and has no faults and no writers.
-func withQuietCluster(t *testing.T, level format.Level, story func(*world)) {
+func withQuietCluster(t *testing.T, story func(*world)) {
 	w := newWorld(1, 0, Options{})
 	w.shape = shape{settings: view.DefaultSettings(), nodes: quietNodes, machines: quietNodes, latency: ms / 2, syncTime: 2 * ms, copyTime: 10 * ms, keptEntries: 1000}
 	s := &w.shape.settings
-	s.Chains, s.Format, s.Created, w.shape.firstSizes = quietChains, level, epoch, s.Sizes()
+	s.Chains, s.Format, s.Created, w.shape.firstSizes = quietChains, format.Known.Newest, epoch, s.Sizes()
 	result := w.play(func() {
 		w.startProcesses()
 		w.newAccounts()
@@ -43,7 +43,7 @@ func (w *world) runLeased(t *testing.T, leases float64) {
 }
 
 func TestQuietChainsCostNothing(t *testing.T) {
-	withQuietCluster(t, format.Nine, func(w *world) {
+	withQuietCluster(t, func(w *world) {
 		const leases = 5
 		w.runLeased(t, leases)
 		// A head looks at its duties once a minute.
@@ -55,7 +55,7 @@ func TestQuietChainsCostNothing(t *testing.T) {
 }
 
 func TestOneChainsTroubleCostsTheOthersNothing(t *testing.T) {
-	withQuietCluster(t, format.Nine, func(w *world) {
+	withQuietCluster(t, func(w *world) {
 		w.nodes[0].pairs.Disown(7)
 		w.runLeased(t, 3)
 		const asksAndGrants = 2 * 2 * (quietNodes - 1)
@@ -65,17 +65,8 @@ func TestOneChainsTroubleCostsTheOthersNothing(t *testing.T) {
 	})
 }
 
-func TestNoPromiseStandsBelowFormatNine(t *testing.T) {
-	withQuietCluster(t, format.Nine-1, func(w *world) {
-		w.runLeased(t, 2)
-		if w.work.pairMessages > 0 {
-			t.Errorf("%d messages were sent that the last release does not know", w.work.pairMessages)
-		}
-	})
-}
-
 func TestQuietChainsFailOverWithinALease(t *testing.T) {
-	withQuietCluster(t, format.Nine, func(w *world) {
+	withQuietCluster(t, func(w *world) {
 		paused := w.nodes[0]
 		paused.paused = true
 		w.run(w.leases(1.1))
@@ -88,7 +79,7 @@ func TestQuietChainsFailOverWithinALease(t *testing.T) {
 }
 
 func TestAQuietMemberLearnsOfACommitThatItMissed(t *testing.T) {
-	withQuietCluster(t, format.Nine, func(w *world) {
+	withQuietCluster(t, func(w *world) {
 		o := w.chains[0]
 		second, tail := w.byName[o.current.Members[1].Node], w.byName[o.current.Members[4].Node]
 		uncommitted := func() int { return second.replica(o.id).logic.Status(second.time()).Uncommitted }

@@ -9,10 +9,7 @@
 // the behaviours for older processes go, and every reader of their bytes stays: see FirstStored.
 package format
 
-import (
-	"fmt"
-	"strings"
-)
+import "fmt"
 
 // Level is one set of formats.
 type Level uint8
@@ -24,19 +21,14 @@ type Range struct {
 }
 
 // Known is the levels at which this release can work in a cluster.
-var Known = Range{Oldest: 8, Newest: 11}
+var Known = Range{Oldest: 10, Newest: 11}
 
 // FirstStored is the oldest level of folder that this release opens. It marks such a folder with Known.Oldest (U4).
 // Lower numbers were those of the releases that had no levels.
 const FirstStored Level = 5
 
-// Nine brought scripts, sorted sets, and chains that split and merge. Below it, a process writes and sends
-// only what a release of format 8 understands, so that the cluster can be rolled back.
+// Nine brought chains that split and merge, so the backups of earlier levels say less.
 const Nine Level = 9
-
-// Ten is the one level of all that this release adds to messages and files, and of all that it applies
-// from the log in another way than the release of format 9.
-const Ten Level = 10
 
 // Eleven is the one level of all that this release adds to messages and files. Below it, a process writes and sends
 // only what a release of format 10 understands, so that the cluster can be rolled back.
@@ -44,7 +36,7 @@ const Eleven Level = 11
 
 // Backups is the newest level that changed what an operator's command and a node send each other. A command
 // that knows it is still let in, so that an archive goes on through `picket upgrade` (U3).
-const Backups Level = 8
+const Backups Level = 10
 
 func (r Range) String() string {
 	if r.Oldest == r.Newest {
@@ -58,12 +50,7 @@ func (r Range) From(marked Level) Range { return Range{max(r.Oldest, marked), r.
 
 // stepFromOlder tells an operator how to leave a level that is below Known.Oldest.
 const stepFromOlder = "either stop every manager and node, and start them all on the newer release, " +
-	"or first run `picket upgrade` on a release that knows both formats"
-
-// WithStep adds that step to a refusal of Meet from a release before format 9, which names none.
-func WithStep(refusal string) string {
-	return strings.Replace(refusal, "run releases that share a format", stepFromOlder, 1)
-}
+	"or first run `picket upgrade` on a release that knows both formats (docs/deploy.md)"
 
 // Reaches says why a release that knows r is too old for something, such as "the cluster", at this level.
 func (r Range) Reaches(what string, level Level) error {

@@ -18,7 +18,7 @@ type Map struct {
 	Lost []string `json:"lost,omitempty"`
 	// Drained names, in order, the Nodes that take no replicas. Nobody asks for their clocks once no view names them (E1).
 	Drained []string `json:"drained,omitempty"`
-	// Cells is empty while the cluster is one cell, and below format 9.
+	// Cells is empty while the cluster is one cell.
 	Cells Cells `json:"cells,omitempty"`
 	// RoundTrips are those between the regions (M9).
 	RoundTrips RoundTrips `json:"round_trips,omitempty"`

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 
@@ -15,10 +14,9 @@ type update struct {
 	Map view.Map `json:"map"`
 	// SameCells says that it has no cells either, since they have not changed.
 	SameCells bool `json:"same_cells,omitempty"`
-	// Chains is for the release before format 9. Others get a patch, of PatchSize bytes, which follows the message's line.
-	Chains    map[view.ChainID]view.Assignment `json:"chains"`
-	PatchSize int                              `json:"patch_size,omitempty"`
-	// IDs is the length of the map's Chains. The release before format 9 leaves it out, and has as many as the settings say.
+	// PatchSize is the length of the patch to the chains, which follows the message's line.
+	PatchSize int `json:"patch_size,omitempty"`
+	// IDs is the length of the map's Chains.
 	IDs int `json:"ids,omitempty"`
 
 	patch []byte
@@ -27,7 +25,7 @@ type update struct {
 // apply returns the map that follows old, which is nil at first.
 func (u *update) apply(old *view.Map) (*view.Map, error) {
 	next := u.Map
-	next.Chains = make([]*view.Entry, cmp.Or(u.IDs, next.Settings.Chains))
+	next.Chains = make([]*view.Entry, u.IDs)
 	kept := 0
 	if old != nil {
 		kept = copy(next.Chains, old.Chains)
@@ -36,11 +34,6 @@ func (u *update) apply(old *view.Map) (*view.Map, error) {
 		}
 		if u.SameCells {
 			next.Cells = old.Cells
-		}
-	}
-	for id, assignment := range u.Chains {
-		if int(id) < len(next.Chains) {
-			next.Chains[id] = view.EntryOf(assignment)
 		}
 	}
 	if err := applyPatch(next.Chains, u.patch); err != nil {
@@ -141,9 +134,9 @@ func (v *chainVersions) after(version uint64) (changed parts) {
 	return changed
 }
 
-// since returns the update for a node that has this version, and that may or may not take a patch.
-func (f *feed) since(version uint64, patched bool) *update {
-	u := &update{Map: *f.latest, Chains: make(map[view.ChainID]view.Assignment), IDs: len(f.latest.Chains)}
+// since returns the update for a node that has this version.
+func (f *feed) since(version uint64) *update {
+	u := &update{Map: *f.latest, IDs: len(f.latest.Chains)}
 	u.Map.Chains = nil
 	if f.nodesChanged <= version {
 		u.Map.Nodes = nil
@@ -153,12 +146,8 @@ func (f *feed) since(version uint64, patched bool) *update {
 	}
 	var patch patchWriter
 	for id := range f.chainChanged {
-		switch changed := f.chainChanged[id].after(version); {
-		case changed == 0:
-		case patched:
+		if changed := f.chainChanged[id].after(version); changed != 0 {
 			patch.add(view.ChainID(id), changed, f.latest.Chains[id].Pack())
-		default:
-			u.Chains[view.ChainID(id)] = *f.latest.Chains[id].Assignment()
 		}
 	}
 	u.patch, u.PatchSize = patch.bytes, len(patch.bytes)

@@ -25,7 +25,7 @@ func largeFeed(changed int) (f *feed, first *view.Map) {
 	}
 	f, p := new(feed), new(packer)
 	f.advance(p.pack(m))
-	first, _ = f.since(0, true).apply(nil)
+	first, _ = f.since(0).apply(nil)
 	first.Index(nil)
 	m = &view.Map{Version: 2, Settings: m.Settings, Chains: slices.Clone(m.Chains)}
 	for id := range changed {
@@ -38,7 +38,7 @@ func largeFeed(changed int) (f *feed, first *view.Map) {
 func TestAnUpdateTouchesOnlyTheChainsThatChanged(t *testing.T) {
 	f, first := largeFeed(82)
 	for _, have := range []uint64{0, 1} { // A manager that has just started sends all.
-		u := f.since(have, true)
+		u := f.since(have)
 		next, err := u.apply(first)
 		if err != nil || have > 0 && len(u.patch) > 100*82 {
 			t.Fatalf("%d bytes: %v", len(u.patch), err)
@@ -57,22 +57,20 @@ func TestAnUpdateTouchesOnlyTheChainsThatChanged(t *testing.T) {
 func BenchmarkUpdate(b *testing.B) {
 	for _, changed := range []int{82, view.SlotCount} {
 		f, first := largeFeed(changed)
-		for _, patched := range []bool{false, true} {
-			sent := f.since(1, patched)
-			line := encodeLine(sent)
-			b.Run(fmt.Sprintf("chains=%d/patched=%v", changed, patched), func(b *testing.B) {
-				b.ReportAllocs()
-				for b.Loop() {
-					u := update{patch: sent.patch}
-					json.Unmarshal(line, &u)
-					next, _ := u.apply(first)
-					next.Index(first)
-					for _, entry := range next.ChangedSince(first) {
-						entry.Names("n999")
-					}
+		sent := f.since(1)
+		line := encodeLine(sent)
+		b.Run(fmt.Sprintf("chains=%d", changed), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				u := update{patch: sent.patch}
+				json.Unmarshal(line, &u)
+				next, _ := u.apply(first)
+				next.Index(first)
+				for _, entry := range next.ChangedSince(first) {
+					entry.Names("n999")
 				}
-				b.ReportMetric(float64(len(line)+len(sent.patch)), "bytes-sent")
-			})
-		}
+			}
+			b.ReportMetric(float64(len(line)+len(sent.patch)), "bytes-sent")
+		})
 	}
 }

@@ -46,7 +46,7 @@ type Hub struct {
 	intro              intro
 	feed               feed
 	recalled           map[string]view.NodeInfo // see Recall
-	updates            map[updateKind][]byte    // encoded messages
+	updates            map[uint64][]byte        // encoded messages
 	subscribers        map[string]*subscriber
 	heard              map[string]Heard
 	owesReport         map[string]time.Time // since when, for each node that has opened a stream in this manager's last term as leader and not reported since
@@ -54,12 +54,6 @@ type Hub struct {
 	askedAt            time.Time // of the last nearbyQuestion
 	flushDue           bool
 	doubting, introDue bool
-}
-
-// updateKind is all that an update depends on, so that the nodes of one kind can share it.
-type updateKind struct {
-	after   uint64 // the version that it follows
-	patched bool
 }
 
 // Heard is the last word from a node.
@@ -80,7 +74,7 @@ type Heard struct {
 // NewHub returns a hub that has no map and does not lead.
 func NewHub(options HubOptions) *Hub {
 	return &Hub{options: options, intro: intro{Process: rand.Uint64(), Blank: true, Patches: true, Knows: format.Known.Newest, Peers: options.Peers, Region: options.Region},
-		updates: map[updateKind][]byte{}, subscribers: map[string]*subscriber{}, heard: map[string]Heard{}, owesReport: map[string]time.Time{}}
+		updates: map[uint64][]byte{}, subscribers: map[string]*subscriber{}, heard: map[string]Heard{}, owesReport: map[string]time.Time{}}
 }
 
 // Lead tells the nodes that this manager leads in the term, or with 0 that it does not.

@@ -69,7 +69,7 @@ func (l *link) meet(intro intro) error {
 		return fmt.Errorf("it is one of the managers %v, which are not this node's", intro.Peers)
 	}
 	// A manager with no map cannot tell that it is too old, and would leave out of a rebuild what it does not know (U3).
-	if kept := s.mapSummary; intro.Blank && kept != nil && intro.newestFormat() < kept.Settings.RequiredFormat {
+	if kept := s.mapSummary; intro.Blank && kept != nil && intro.Knows < kept.Settings.RequiredFormat {
 		return fmt.Errorf("the cluster is at format %d, and that manager's release is too old for it; install one that knows format %[1]d", kept.Settings.RequiredFormat)
 	}
 	l.intro, l.met = intro, true
@@ -229,9 +229,6 @@ func (l *link) compose(told *told, overdue bool) (messages []fromNode) {
 		message.Have = s.latest.Version
 	}
 	if message.Watch && (turned || !s.report.equal(told.report)) {
-		if !l.intro.Patches {
-			told.report = nil
-		}
 		s.report.tell(&message, told.report)
 		told.report = s.report
 	}

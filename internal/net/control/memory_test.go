@@ -41,10 +41,8 @@ func TestANodeDoesNotReportToAnEmptyManagerThatIsTooOld(t *testing.T) {
 		intro    intro
 		reports  bool
 	}{
-		{8, intro{}, true},
-		{9, intro{}, false},
-		{9, intro{Patches: true}, true},
-		{10, intro{Patches: true}, false},
+		{10, intro{Knows: 10}, true},
+		{11, intro{Knows: 10}, false},
 		{format.Known.Newest, NewHub(HubOptions{}).intro, true},
 	} {
 		s := NewSession(SessionOptions{})

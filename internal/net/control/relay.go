@@ -41,7 +41,7 @@ func (s *Session) ServeMap(conn net.Conn) error {
 	}
 	var whole feed
 	whole.advance(m)
-	u := whole.since(0, true)
+	u := whole.since(0)
 	return stream.sendLine(append(encodeLine(u), u.patch...))
 }
 

@@ -47,7 +47,7 @@ func TestPartialReportsAddUpToWhatTheNodeTook(t *testing.T) {
 func TestAPatchThatIsCutShortIsRefused(t *testing.T) {
 	var f feed
 	f.advance(new(packer).pack(newMap("c")))
-	u := f.since(0, true)
+	u := f.since(0)
 	for len(u.patch) > 0 {
 		u.patch = u.patch[:len(u.patch)-1]
 		if m, err := u.apply(nil); err == nil {

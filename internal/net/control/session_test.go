@@ -69,7 +69,7 @@ func TestUpdatesRebuildTheMap(t *testing.T) {
 			}
 			if f := &feeds[rapid.IntRange(0, 2).Draw(t, "sender")]; f.latest != nil && (held == nil || f.latest.Version > held.Version) {
 				var err error
-				if held, err = f.since(have, rapid.Bool().Draw(t, "patched")).apply(held); err != nil {
+				if held, err = f.since(have).apply(held); err != nil {
 					t.Fatal(err)
 				}
 				if got, want := unpacked(held), unpacked(truths[f.latest.Version]); !reflect.DeepEqual(got, want) {

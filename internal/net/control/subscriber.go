@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
@@ -242,12 +241,11 @@ func (h *Hub) compose(sub *subscriber) (lines [][]byte) {
 		sub.confirmed, sub.denied, sub.stood, sub.introduced = 0, 0, 0, true
 	}
 	if h.behind(sub) {
-		kind := updateKind{after: sub.version, patched: sub.Knows.Newest >= format.Nine}
-		if h.updates[kind] == nil {
-			u := h.feed.since(kind.after, kind.patched)
-			h.updates[kind] = append(encodeLine(fromManager{Term: h.term, Update: u}), u.patch...)
+		if h.updates[sub.version] == nil {
+			u := h.feed.since(sub.version)
+			h.updates[sub.version] = append(encodeLine(fromManager{Term: h.term, Update: u}), u.patch...)
 		}
-		lines = append(lines, h.updates[kind])
+		lines = append(lines, h.updates[sub.version])
 		sub.version = h.feed.latest.Version
 	}
 	return lines

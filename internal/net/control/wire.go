@@ -120,17 +120,10 @@ type intro struct {
 	Doubted []string `json:"doubted,omitempty"`
 	// Returned says that the node has come with an empty folder, under a name or at an address that the cluster already had.
 	Returned bool `json:"returned,omitempty"`
-	// Patches says that it takes partial reports. The release before format 9 does not.
+	// Patches is always set: a node of format 10 sends partial reports only then.
 	Patches bool `json:"patches,omitempty"`
-	// Knows is the newest format that its release knows. Releases up to the first of format 9 leave it out.
+	// Knows is the newest format that its release knows.
 	Knows format.Level `json:"knows,omitempty"`
 
 	foreign bool // most of the node's --managers are not among Peers, however they are spelled
-}
-
-func (i *intro) newestFormat() format.Level {
-	if i.Patches {
-		return max(i.Knows, format.Nine)
-	}
-	return format.Nine - 1
 }

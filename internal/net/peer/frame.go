@@ -44,9 +44,9 @@ type frames struct {
 	encoder encoder
 }
 
-// add appends a message. packed says that the receiver knows format 9.
-func (f *frames) add(m *chain.Message, packed bool) {
-	if !packed || m.NewView != nil {
+// add appends a message.
+func (f *frames) add(m *chain.Message) {
+	if m.NewView != nil {
 		f.closeFrame()
 		f.bytes = f.encoder.appendFrame(f.bytes, m)
 		return

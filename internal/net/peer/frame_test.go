@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
@@ -80,25 +79,12 @@ func TestPackedMessagesSurviveTheWire(t *testing.T) {
 	}
 	var queue frames
 	for _, m := range sent {
-		queue.add(&m, true)
+		queue.add(&m)
 	}
 	stream := queue.take(nil)
 	for _, reader := range []io.Reader{bytes.NewReader(stream), iotest.HalfReader(bytes.NewReader(stream))} {
 		if got, err := receiveAll(reader); err != io.EOF || !reflect.DeepEqual(got, sent) {
 			t.Errorf("the %d messages received differ from the %d sent (%v)", len(got), len(sent), err)
-		}
-	}
-}
-
-func TestBelowFormatNineEachMessageIsAProtobufFrame(t *testing.T) {
-	m := chain.Message{Kind: chain.Commit, Commit: 7}
-	for level, want := range map[format.Level]bool{8: true, format.Nine: false} {
-		l := newLink(NewMesh(t.Context(), Options{}), "n2")
-		l.running = true // so that it does not dial
-		l.mesh.SetFormat(level)
-		l.enqueue(&m)
-		if got := bytes.Equal(l.queue.take(nil), new(encoder).appendFrame(nil, &m)); got != want {
-			t.Errorf("at format %d, protobuf is %v", level, got)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (l *link) enqueue(m *chain.Message) {
 		l.mesh.patient.add(l)
 	}
 	if len(l.queue.bytes) < maxQueuedBytes {
-		l.queue.add(m, l.mesh.packed.Load())
+		l.queue.add(m)
 	}
 	if !l.running {
 		l.running = true

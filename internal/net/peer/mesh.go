@@ -61,7 +61,6 @@ type Mesh struct {
 	// These links have messages to flush. A patient link has only such as mayWait.
 	urgent, patient linkSet
 	holding         atomic.Bool
-	packed          atomic.Bool // see SetFormat
 }
 
 // NewMesh returns a Mesh that lasts until ctx ends.
@@ -70,9 +69,6 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 	m.peers.Store(&map[string]links{})
 	return m
 }
-
-// SetFormat gives the level at which the cluster works, and so what every peer can read (U1).
-func (m *Mesh) SetFormat(level format.Level) { m.packed.Store(level >= format.Nine) }
 
 // links are those to one node. Lease messages have their own: behind a long
 // queue of entries they would make a busy node seem dead (M2). So do probes, or that queue

@@ -12,14 +12,14 @@ import (
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
 
-// From format 9 on, the messages that gather for one peer share a frame, and so one checksum:
+// The messages that gather for one peer share a frame, and so one checksum:
 //
 //	body:    packedTag, messages
 //	message: kind (1), flags (1), chain (2), which words follow (4), entries (4), from, to, view (8 each), words (8 each), entries
 //	entry:   view, seq, previous view, time (8 each), size of the effects (4), effects
 //
 // The words are the message's other numbers, less those that are zero. A reader skips words and flags that it does
-// not know. A message that carries a view is rare, and has a frame of its own, as all messages have below format 9.
+// not know. A message that carries a view is rare, and has a frame of its own.
 const (
 	packedTag       = 0 // No protobuf message starts with it.
 	packedHeaderLen = 36

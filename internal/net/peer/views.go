@@ -51,11 +51,8 @@ func (v ViewNumbers) list() []view.Number {
 	return numbers
 }
 
-// send writes JSON below format 9. From then on it writes a length (4), whose first byte is 0, and the varints.
-func (v ViewNumbers) send(conn net.Conn, packed bool) error {
-	if !packed {
-		return json.NewEncoder(conn).Encode(v.list())
-	}
+// send writes a length (4) and the varints.
+func (v ViewNumbers) send(conn net.Conn) error {
 	_, err := conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(v.varints))), v.varints...))
 	return err
 }
@@ -63,10 +60,6 @@ func (v ViewNumbers) send(conn net.Conn, packed bool) error {
 // receiveOthers reads what send has written, and returns none if they are the same as v.
 func (v ViewNumbers) receiveOthers(conn net.Conn) (theirs []view.Number, err error) {
 	input := bufio.NewReader(io.LimitReader(conn, maxViewsBytes))
-	if first, _ := input.Peek(1); !bytes.Equal(first, []byte{0}) {
-		err = json.NewDecoder(input).Decode(&theirs)
-		return theirs, err
-	}
 	var size uint32
 	if err := binary.Read(input, binary.BigEndian, &size); err != nil {
 		return nil, err
@@ -87,7 +80,7 @@ func (m *Mesh) NewerViews(ctx context.Context, node string, known ViewNumbers) (
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	conn.SetDeadline(time.Now().Add(viewsTimeout))
-	if known.send(conn, m.packed.Load()) != nil || json.NewDecoder(io.LimitReader(conn, maxViewsBytes)).Decode(&newer) != nil {
+	if known.send(conn) != nil || json.NewDecoder(io.LimitReader(conn, maxViewsBytes)).Decode(&newer) != nil {
 		return nil
 	}
 	return slices.DeleteFunc(newer, func(v *view.View) bool { return v == nil || int(v.Chain) >= known.chains })

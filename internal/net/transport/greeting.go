@@ -23,8 +23,8 @@ const (
 	Views    Purpose = 'v' // a request for the views that are newer than the caller's (V3)
 	Map      Purpose = 'p' // a request for the map, from a node that has no leader (V3)
 	Move     Purpose = 'r' // a target's requests for a range of slots
-	Top      Purpose = 't' // a manager's request for who is busiest; from format 9 on
-	Wakes    Purpose = 'k' // hints that streams have new entries; from format 9 on
+	Top      Purpose = 't' // a manager's request for who is busiest
+	Wakes    Purpose = 'k' // hints that streams have new entries
 	Operator Purpose = 'o' // backup, restore and verify; the only purpose open to an admin
 )
 

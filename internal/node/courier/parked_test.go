@@ -17,7 +17,7 @@ func TestSalesToAChainThatIsDownHoldUpNoOtherPaymentToTheirPayee(t *testing.T) {
 	}
 	h := &home{state: kv.NewMemory()}
 	for _, words := range append(commands, "TRANSFER {a} gift NOWAIT 4 GIVE {a}c {c}c 1") {
-		effects, _ := parse(t, fields(words)).Execute(h.state, kv.Turn{Format: format.Nine}, command.RESP2, nil)
+		effects, _ := parse(t, fields(words)).Execute(h.state, kv.Turn{Format: format.Known.Newest}, command.RESP2, nil)
 		h.state.Apply(effects)
 	}
 	q, down := NewQueue(0, 4), view.SlotOf([]byte("{b}"))

@@ -150,6 +150,10 @@ var kinds = strings.Fields("- news ask grant hand-back append want commit questi
 func (n *node) Send(to string, m chain.Message) {
 	sent, receiver := m, n.world.node(to)
 	sent.Entries = slices.Clone(m.Entries)
+	if m.IsForPair() { // A probe is as large as an entry, and meets the same holds.
+		n.pending = append(n.pending, step{hold{n.name, to, "append"}, receiver, func() { receiver.OwnPairs().Receive(receiver.now, n.name, &sent) }})
+		return
+	}
 	n.pending = append(n.pending, step{hold{n.name, to, kinds[m.Kind]}, receiver, func() {
 		receiver.Receive(n.now, n.name, &sent)
 	}})

@@ -3,7 +3,6 @@ package chain
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/timeofday"
 )
@@ -139,9 +138,7 @@ func (r *Replica) askForPromises() {
 	if len(r.view.Members) < timeofday.ClocksNeeded { // E1
 		ask.TimeOfDay = r.clock.Read().Tell(r.now).TimeOfDay
 	}
-	if r.settings.Format >= format.Nine {
-		ask.Term = uint64(r.pairs.process)
-	}
+	ask.Term = uint64(r.pairs.process)
 	for i := range r.mates {
 		if m := &r.mates[i]; !r.leavesToPair(m) {
 			r.send(m, ask)

@@ -23,7 +23,7 @@ func (l pairLink) Send(to string, m chain.Message) {
 // startStrangers returns nodes that have counted many beats for other chains. Their replicas of this one have had no event yet.
 func startStrangers(t *testing.T, names ...string) *world {
 	w, all := start(t, new(datadriven.TestData)), map[string]*chain.Pairs{}
-	w.settings.Format, w.settings.Replicas = format.Nine, len(names)
+	w.settings.Format, w.settings.Replicas = format.Known.Newest, len(names)
 	for _, name := range names {
 		n := w.node(name)
 		all[name] = chain.NewPairs(pairLink{n, all}, n.clock, n.NewIncarnation())

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -44,7 +43,7 @@ func (r *Replica) watchCommits() {
 		r.stall = stall{at: r.log.committed}
 		return
 	}
-	if r.stall.beats++; r.stall.beats%probeAfter == 0 && r.settings.Format >= format.Nine {
+	if r.stall.beats++; r.stall.beats%probeAfter == 0 {
 		for i := range r.mates {
 			r.pairs.probe(r.mates[i].Node)
 		}

@@ -35,7 +35,7 @@ func (h narrowHost) Send(to string, m chain.Message) {
 // startStalled returns the chain a, b, c, with a write that waits for what is held back.
 func startStalled(t *testing.T, held hold) *world {
 	w, all := start(t, new(datadriven.TestData)), map[string]*chain.Pairs{}
-	w.settings.Format, w.settings.Replicas = format.Nine, 3
+	w.settings.Format, w.settings.Replicas = format.Known.Newest, 3
 	for _, name := range []string{"a", "b", "c"} {
 		n := w.node(name)
 		all[name] = chain.NewPairs(narrowHost{n, all}, n.clock, n.NewIncarnation())

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -96,7 +95,7 @@ func (c *draft) firstSlot() view.Slot {
 // reviewCells forms, splits, merges and evens out the cells, and returns the change that stores them, if they differ.
 // It waits while nodes are arriving: those that come together make better cells than they would one by one.
 func (p *planner) reviewCells(s *State, seen *Observations) []Change {
-	if p.settings.Format < format.Nine || len(s.Cells) == 0 && countLiving(p.nodes) <= p.largestCell() {
+	if len(s.Cells) == 0 && countLiving(p.nodes) <= p.largestCell() {
 		seen.cellsReviewedAt = p.now
 		return nil
 	}

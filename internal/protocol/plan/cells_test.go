@@ -25,7 +25,7 @@ func inCells(t testing.TB, chains, nodes int) *cluster {
 
 func (c *cluster) start(chains int) {
 	settings := view.DefaultSettings()
-	settings.Chains, settings.Format, settings.NodeWait = chains, format.Nine, time.Minute
+	settings.Chains, settings.Format, settings.NodeWait = chains, format.Known.Newest, time.Minute
 	c.step = 250 * time.Millisecond
 	c.run(step)
 	c.apply([]Change{{Init: &settings}})
@@ -123,20 +123,36 @@ func TestANewClusterLiesInCellsWithARunOfSlotsEach(t *testing.T) {
 	}
 }
 
-func TestAClusterOfFormat8DriftsIntoCellsOnceUpgraded(t *testing.T) {
+// A cluster of format 8 had no cells, and its folders still open.
+func TestAClusterWithoutCellsDriftsIntoThem(t *testing.T) {
 	t.Parallel()
 	settings := view.DefaultSettings()
-	settings.Chains, settings.Format = 144, format.Nine-1
+	settings.Chains = 144
 	c := newCluster(t)
 	c.join(36)
 	c.run(step)
-	c.apply([]Change{{Init: &settings}})
-	if c.rest(); len(c.state.Cells) > 0 || c.shape().peers < 25 {
-		t.Fatalf("before the upgrade: %+v", c.shape())
+	// One cell may have three nodes for each replica, so this many replicas spread the chains over all nodes.
+	wide := settings
+	wide.Replicas = 12
+	c.apply([]Change{{Init: &wide}})
+	c.rest()
+	replicas := map[string]int{}
+	for _, chain := range c.state.Chains { // Each keeps its least loaded members, with two in a zone at most.
+		members, inZone := slices.Clone(chain.View.Members), map[string]int{}
+		slices.SortStableFunc(members, func(a, b view.Member) int { return replicas[a.Node] - replicas[b.Node] })
+		chain.View.Members = nil
+		for _, m := range members {
+			if zone := c.byName[m.Node].info.Zone; inZone[zone] < 2 && len(chain.View.Members) < settings.Replicas {
+				chain.View.Members = append(chain.View.Members, m)
+				inZone[zone]++
+				replicas[m.Node]++
+			}
+		}
 	}
-	upgraded := c.state.Settings
-	upgraded.Format = format.Nine
-	c.apply([]Change{{Settings: &SettingsChange{From: c.state.Settings, To: upgraded}}})
+	c.state.Settings.Replicas = settings.Replicas
+	if len(c.state.Cells) > 0 || c.shape().peers < 25 {
+		t.Fatalf("at first: %+v", c.shape())
+	}
 	if s := c.wantCells(144 * 5 * 3 / 4); s.runs != 3 {
 		t.Errorf("the cells are %v", c.state.Cells)
 	}

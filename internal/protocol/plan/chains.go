@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -44,8 +43,6 @@ func Split(s *State, id view.ChainID, at view.Slot) ([]Change, error) {
 // checkChains returns an error unless the cluster can go to so many chains.
 func checkChains(s *State, chains int) error {
 	switch needed, left := chains-len(lookAhead(s).layout), view.MaxChainIDs-nextID(s); {
-	case s.Settings.Format < format.Nine:
-		return fmt.Errorf("chains split and merge from format %d on; run `picket upgrade` first", format.Nine)
 	case chains < 1 || chains > view.SlotCount:
 		return fmt.Errorf("a cluster has 1 to %d chains, not %d", view.SlotCount, chains)
 	case needed > left:

@@ -13,7 +13,7 @@ import (
 
 func growable(t *testing.T, chains int) *cluster {
 	c := settled(t, chains, 7, 0)
-	c.state.Settings.Format, c.state.Settings.RequiredFormat = format.Nine, format.Nine
+	c.state.Settings.Format, c.state.Settings.RequiredFormat = format.Known.Newest, format.Known.Newest
 	return c
 }
 

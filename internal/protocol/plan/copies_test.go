@@ -12,7 +12,7 @@ var fiveNodes = []string{"a", "b", "c", "d", "e"}
 
 func startFiveNodes(t *testing.T, restartFromMost bool) *cluster {
 	settings := view.DefaultSettings()
-	settings.Chains, settings.Format, settings.RestartFromMost = 1, format.Nine, restartFromMost
+	settings.Chains, settings.Format, settings.RestartFromMost = 1, format.Known.Newest, restartFromMost
 	c := newCluster(t)
 	c.witnesses = fiveNodes
 	c.create(settings, 5, 5, 3)

@@ -3,7 +3,6 @@ package plan
 import (
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -20,7 +19,7 @@ func (c *draft) reachFloors(offers []offer) bool {
 // Nobody knows who was in the views before a rebuild (M5).
 func (c *draft) staysOf(next []view.Member) (stays []view.Stay) {
 	for _, m := range c.members {
-		if c.settings.Format >= format.Nine && m.Incarnation != 0 && slices.ContainsFunc(next, func(n view.Member) bool { return n.Node == m.Node }) {
+		if m.Incarnation != 0 && slices.ContainsFunc(next, func(n view.Member) bool { return n.Node == m.Node }) {
 			stays = append(stays, view.Stay{Node: m.Node, First: view.FirstView(c.Stays, m.Member), Since: c.View.Number + 1})
 		}
 	}

@@ -3,9 +3,6 @@ package plan
 import (
 	"slices"
 	"time"
-
-	"github.com/tallow-arcade/picket/internal/model/format"
-	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Next returns the changes that the leader should make now, as one batch. They
@@ -114,7 +111,7 @@ func (c *draft) mend() {
 func register(s *State, seen *Observations, now time.Time) []Change {
 	var names []string
 	for name, h := range seen.nodes {
-		if n := s.Nodes[name]; (n.NodeInfo != s.recordable(h.report.Node) || n.Lost) && seen.Reaches(s, name, now) {
+		if n := s.Nodes[name]; (n.NodeInfo != h.report.Node || n.Lost) && seen.Reaches(s, name, now) {
 			names = append(names, name)
 		}
 	}
@@ -122,16 +119,8 @@ func register(s *State, seen *Observations, now time.Time) []Change {
 	var changes []Change
 	for _, name := range names {
 		from := s.Nodes[name]
-		to := Node{NodeInfo: s.recordable(seen.nodes[name].report.Node), Drained: from.Drained, MovedFrom: movedFrom(s.Settings, from, seen.nodes[name])}
+		to := Node{NodeInfo: seen.nodes[name].report.Node, Drained: from.Drained, MovedFrom: movedFrom(from, seen.nodes[name])}
 		changes = append(changes, Change{Node: &NodeChange{From: from, To: to}})
 	}
 	return changes
-}
-
-// recordable leaves out what a manager of format 8 would not store. Its records would then differ from the others'.
-func (s *State) recordable(info view.NodeInfo) view.NodeInfo {
-	if s.Initialized() && s.Settings.Format < format.Nine {
-		info.Region = ""
-	}
-	return info
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -117,8 +116,6 @@ func Configure(s *State, to view.Settings) ([]Change, error) {
 		return nil, errUninitialized
 	case to.Chains != from.Chains && checkChains(s, to.Chains) != nil:
 		return nil, checkChains(s, to.Chains)
-	case to.RestartFromMost && from.Format < format.Nine:
-		return nil, fmt.Errorf("restart-from can be changed from format %d on; run `picket upgrade` first", format.Nine)
 	case s.checkHome(to.HomeRegion) != nil:
 		return nil, s.checkHome(to.HomeRegion)
 	case to.Sizes() == from.Sizes():

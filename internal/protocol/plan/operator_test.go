@@ -43,7 +43,7 @@ func TestAFormatIsUsedOnlyOnceEveryFolderIsMarked(t *testing.T) {
 }
 
 func TestU4AnOutdatedClusterRisesByItself(t *testing.T) {
-	for _, stored := range [][2]format.Level{{5, 5}, {6, 7}, {7, 8}} {
+	for _, stored := range [][2]format.Level{{5, 5}, {6, 7}, {7, 8}, {8, 9}, {9, 9}, {9, 10}} {
 		c := settled(t, 1, 5, 0)
 		c.state.Settings.Format, c.state.Settings.RequiredFormat = stored[0], stored[1]
 		c.run(time.Second)

@@ -49,7 +49,7 @@ func (p *planner) splitOutgrown(s *State) []Change {
 			at = w.slots.First + view.Slot(w.slots.Len()/2)
 		}
 		if at > w.slots.First && c.mayMove() && len(s.Moves()) < maxMoves/8 && p.couldPlace(c.bytesOf(view.Range{First: at, Last: w.slots.Last})) {
-			// It is refused below format 9, and while an operator's splits or merges are under way.
+			// It is refused while an operator's splits or merges are under way.
 			if changes, _ := Split(s, c.View.Chain, at); len(changes) > 0 {
 				return changes
 			}

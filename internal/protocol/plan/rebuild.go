@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -141,7 +140,6 @@ func recoverLayout(settings *view.Settings, last view.MapSummary, seen *Observat
 		return layout, false, nil
 	}
 	settings.FirstChains = first
-	settings.Format, settings.RequiredFormat = max(settings.Format, format.Nine), max(settings.RequiredFormat, format.Nine)
 	return layout, true, nil
 }
 

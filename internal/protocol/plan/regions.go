@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/tallow-arcade/picket/internal/model/format"
 )
 
 // A region that is out nearly always comes back with its disks. To replace its members would copy up to two fifths
@@ -66,9 +64,6 @@ func (c *draft) atHome(nodes []*node) []*node {
 func (s *State) checkHome(region string) error {
 	if region == "" || region == s.Settings.HomeRegion {
 		return nil
-	}
-	if s.Settings.Format < format.Nine {
-		return fmt.Errorf("home-region can be set from format %d on; run `picket upgrade` first", format.Nine)
 	}
 	known := map[string]bool{}
 	for _, n := range s.Nodes {

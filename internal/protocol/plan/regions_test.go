@@ -22,7 +22,7 @@ func inRegions(t *testing.T, chains int, nodes ...int) *cluster {
 		}
 	}
 	settings := view.DefaultSettings()
-	settings.Chains, settings.Format, settings.RequiredFormat = chains, format.Nine, format.Nine
+	settings.Chains, settings.Format, settings.RequiredFormat = chains, format.Known.Newest, format.Known.Newest
 	c.run(step)
 	c.command(Init(c.state, settings))
 	c.run(time.Second)

@@ -24,7 +24,7 @@ type instant struct {
 type reshaping []instant
 
 func begunWith(chains int) *reshaping {
-	first := instant{settings: view.Settings{Chains: chains, Replicas: 1, Format: format.Nine}, holdings: make([]view.Holding, chains)}
+	first := instant{settings: view.Settings{Chains: chains, Replicas: 1, Format: format.Known.Newest}, holdings: make([]view.Holding, chains)}
 	for id := range view.ChainID(chains) {
 		first.tenures = append(first.tenures, view.FirstTenure(id, chains))
 	}
@@ -263,7 +263,7 @@ func TestM5ARebuildMendsOneThatKnewOfNoMoves(t *testing.T) {
 		s, err := rebuildFrom(remembered, h.now().tenures, gone, view.Chains{0, 1, 2, 3})
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
-		} else if got := s.Settings; !slices.Equal(s.Layout(), h.now().layout()) || got.Chains != want.Chains || got.FirstChains != test.first || got.Format != format.Nine {
+		} else if got := s.Settings; !slices.Equal(s.Layout(), h.now().layout()) || got.Chains != want.Chains || got.FirstChains != test.first {
 			t.Errorf("%s: the layout is %+v, and the settings %+v", name, s.Layout(), got)
 		}
 	}

@@ -22,7 +22,7 @@ type State struct {
 	Chains   []*Chain        `json:"chains"` // indexed by view.ChainID
 	// Standings has the nodes that have failed, or been given up on, at some time.
 	Standings map[string]Standing `json:"standings,omitempty"`
-	// Cells is empty while the cluster is one cell, and below format 9.
+	// Cells is empty while the cluster is one cell.
 	Cells view.Cells `json:"cells,omitempty"`
 	// RoundTrips are those between the regions (M9).
 	RoundTrips view.RoundTrips `json:"round_trips,omitempty"`

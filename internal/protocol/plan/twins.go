@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-
-	"github.com/tallow-arcade/picket/internal/model/format"
-	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Rule I9. A new process of a name proves that the last has ended only if both had one folder. One on another
@@ -14,11 +11,7 @@ import (
 // processes lack it, and so lose their leases once the arbiters are barred.
 
 // movedFrom returns Node.MovedFrom, given the node's record and its latest word.
-func movedFrom(settings view.Settings, n Node, h *heard) string {
-	// A manager of format 8 would drop the field, and its changes to the node would then conflict on the others.
-	if settings.Format < format.Nine {
-		return ""
-	}
+func movedFrom(n Node, h *heard) string {
 	switch {
 	case h == nil:
 	case (h.report.Restored || h.report.BeganEmpty) && h.report.Node.Addr != n.Addr: // At the same address, it has taken the first process's ports.
@@ -50,7 +43,7 @@ func (c *draft) twinsNeedBar() bool {
 
 // moves returns the members whose incarnations ran on machines that their nodes have left.
 func (c *draft) moves() group {
-	return c.those(func(m *member) bool { return movedFrom(c.settings, m.node.Node, m.node.heard) != "" }) &^ c.alive()
+	return c.those(func(m *member) bool { return movedFrom(m.node.Node, m.node.heard) != "" }) &^ c.alive()
 }
 
 // ended returns the members whose incarnations stopped in order on another machine.
@@ -70,7 +63,7 @@ func (p *planner) settleMoves(s *State) (changes []Change) {
 	settled := map[string]bool{}
 	for _, n := range p.nodes {
 		// A record that register is changing waits for the next round.
-		if record := s.Nodes[n.Name]; record.MovedFrom != "" && n.reached && record.NodeInfo == s.recordable(n.heard.report.Node) && !record.Lost {
+		if record := s.Nodes[n.Name]; record.MovedFrom != "" && n.reached && record.NodeInfo == n.heard.report.Node && !record.Lost {
 			settled[n.Name] = true
 		}
 	}

@@ -31,32 +31,30 @@ func TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent(t *testing.T) 
 		}
 	}
 	for name, test := range map[string]struct {
-		format format.Level
-		story  func(*cluster)
-		waits  bool
+		story func(*cluster)
+		waits bool
 	}{
-		"all at once":      {format.Nine, func(c *cluster) { move(c, all...) }, true},
-		"before format 9":  {format.Nine - 1, func(c *cluster) { move(c, all...) }, false},
-		"one has stayed":   {format.Nine, func(c *cluster) { move(c, all[1:]...) }, false},
-		"none has changed": {format.Nine, func(*cluster) {}, false},
-		"after a planned stop": {format.Nine, func(c *cluster) {
+		"all at once":      {func(c *cluster) { move(c, all...) }, true},
+		"one has stayed":   {func(c *cluster) { move(c, all[1:]...) }, false},
+		"none has changed": {func(*cluster) {}, false},
+		"after a planned stop": {func(c *cluster) {
 			stopInOrder(c, all...)
 			move(c, all...)
 		}, false},
-		"three have ended, so the rest can hold no lease": {format.Nine, func(c *cluster) {
+		"three have ended, so the rest can hold no lease": {func(c *cluster) {
 			stopInOrder(c, all[:3]...)
 			move(c, all...)
 		}, false},
-		"two have ended, for whom the arbiters can stand in": {format.Nine, func(c *cluster) {
+		"two have ended, for whom the arbiters can stand in": {func(c *cluster) {
 			stopInOrder(c, all[:2]...)
 			move(c, all...)
 		}, true},
-		"on copies from an earlier stop": {format.Nine, func(c *cluster) {
+		"on copies from an earlier stop": {func(c *cluster) {
 			stopInOrder(c, all...)
 			restart(c, all...)
 			move(c, all...)
 		}, true},
-		"one by one, before a power cut": {format.Nine, func(c *cluster) {
+		"one by one, before a power cut": {func(c *cluster) {
 			for _, name := range all {
 				move(c, name)
 				restart(c, name)
@@ -65,7 +63,7 @@ func TestI9AChainWhoseMembersHaveAllChangedMachineWaitsForConsent(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			settings := view.DefaultSettings()
-			settings.Chains, settings.Format = 2, test.format
+			settings.Chains = 2
 			c := newCluster(t)
 			c.create(settings, 5, 5, 3)
 			c.run(3 * time.Second)
@@ -95,7 +93,7 @@ func TestI9HoldsForARestartFromMostDisks(t *testing.T) {
 	back := []string{"a", "b", "c"}
 	for moves, waits := range map[int]bool{0: false, 2: false, 3: true} {
 		settings := view.DefaultSettings()
-		settings.Chains, settings.Format, settings.RestartFromMost = 1, format.Nine, true
+		settings.Chains, settings.Format, settings.RestartFromMost = 1, format.Known.Newest, true
 		c := newCluster(t)
 		c.create(settings, 5, 5, 3)
 		c.run(3 * time.Second)

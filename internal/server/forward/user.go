@@ -6,7 +6,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/command/acl"
 )
 
-// From format 9 on, a request's user may follow its note, as one word with the name and the rules.
+// A request's user may follow its note, as one word with the name and the rules.
 // The rules come along since two nodes' users files differ while a change is being rolled out.
 
 // userMark starts that word, and no note or command.

@@ -156,9 +156,6 @@ func (p *Pipeline) answerAtOnce(reads []*call) (count int, stuck bool) {
 		if stuck = c.step != unconfirmed; stuck {
 			break
 		}
-		if own := reply[len(label):]; own[0] == '-' {
-			reply = append(label, p.spell(own, false)...)
-		}
 		out.Write(reply)
 		ends[count] = out.Len()
 	}

@@ -109,10 +109,10 @@ func init() {
 			{name: "kill", arity: 2, run: (*Session).scriptKill},
 		}},
 		{name: "function", arity: -2, sub: []Command{
-			{name: "load", arity: -3, run: fromNine((*Session).functionLoad), needs: EarlierReplies, needsMap: true, changes: true},
-			{name: "delete", arity: 3, run: fromNine((*Session).functionDelete), needs: EarlierReplies, needsMap: true, changes: true},
-			{name: "flush", arity: -2, run: fromNine((*Session).functionFlush), needs: EarlierReplies, needsMap: true, changes: true},
-			{name: "list", arity: -2, run: fromNine((*Session).functionList), needs: Room, needsMap: true},
+			{name: "load", arity: -3, run: (*Session).functionLoad, needs: EarlierReplies, needsMap: true, changes: true},
+			{name: "delete", arity: 3, run: (*Session).functionDelete, needs: EarlierReplies, needsMap: true, changes: true},
+			{name: "flush", arity: -2, run: (*Session).functionFlush, needs: EarlierReplies, needsMap: true, changes: true},
+			{name: "list", arity: -2, run: (*Session).functionList, needs: Room, needsMap: true},
 		}},
 		{name: "cluster", arity: -2, sub: []Command{
 			{name: "slots", arity: 2, run: (*Session).clusterSlots, needs: Time},

@@ -8,25 +8,11 @@ import (
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/command/acl"
 	"github.com/tallow-arcade/picket/internal/command/script"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/server/auth"
 	"github.com/tallow-arcade/picket/internal/sys/glob"
 )
 
-const (
-	errFunctionsNeedUpgrade redisError = "ERR functions need format 9; run `picket upgrade` once every node has this release"
-	errCodeIsShared         redisError = "NOPERM all users share the functions, so only one who may read every key may see their code"
-)
-
-// fromNine refuses a subcommand of FUNCTION while the cluster may still roll back.
-func fromNine(run func(*Session, [][]byte) (any, error)) func(*Session, [][]byte) (any, error) {
-	return func(s *Session, args [][]byte) (any, error) {
-		if s.node.Format() < format.Nine {
-			return nil, errFunctionsNeedUpgrade
-		}
-		return run(s, args)
-	}
-}
+const errCodeIsShared redisError = "NOPERM all users share the functions, so only one who may read every key may see their code"
 
 // PermitSubmitted is Permit for a WATCH or an EXEC, as it is about to run. Rules go by the names of commands and keys, and were
 // checked as those were sent, by the same user. But whether an FCALL writes depends on the library that it is bound to now.

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
 )
@@ -105,7 +104,7 @@ func (s *Session) ask(node, subcommand string, args [][]byte) ([]byte, error) {
 		return nil, err
 	}
 	words := append([][]byte{[]byte("picket"), []byte(subcommand)}, args...)
-	if s.rules.Keys() != nil && s.node.Format() >= format.Nine {
+	if s.rules.Keys() != nil {
 		words = forward.WithUser(s.rules, words)
 	}
 	reply, err := l.exchange(s.node.Started.Add(s.deadline), words...)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/command/acl"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/server/auth"
 )
 
@@ -37,25 +36,11 @@ func (s *Session) Permit(request *command.Request, sent [][]byte) error {
 	return request.Permit(sent)
 }
 
-// NeedsNine reports whether a client's request must pass AdmitNine, since a release of format 8 would not run it rightly.
-func (s *Session) NeedsNine(request *command.Request) bool {
-	return request.NeedsNine() || s.rules.Keys() != nil && request.HasIDOrTag()
-}
-
-const errTenantsNeedUpgrade redisError = "ERR request IDs and the TAG commands need format 9 for a user with rules for keys; " +
-	"run `picket upgrade` once every node has this release"
-
-// AdmitNine also keeps the request's scripts, since clients send EVALSHA after one EVAL.
-func (s *Session) AdmitNine(request *command.Request) error {
-	if early := s.node.Format() < format.Nine; early && request.NeedsNine() {
-		return errScriptsNeedUpgrade
-	} else if early {
-		return errTenantsNeedUpgrade
-	}
+// KeepScripts notes a request's scripts, since clients send EVALSHA after one EVAL.
+func (s *Session) KeepScripts(request *command.Request) {
 	for _, source := range request.Sources() {
 		s.node.scripts.Note(source)
 	}
-	return nil
 }
 
 // permitOwn is Permit for one of the session's commands. It lets an unknown subcommand pass, to get its own error.

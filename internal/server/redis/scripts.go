@@ -7,8 +7,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/command/script"
 )
 
-const errScriptsNeedUpgrade redisError = "ERR scripts, and reads as steps of a TXN, need format 9, as does XREAD; run `picket upgrade` once every node has this release"
-
 // WithSources returns a request with an EVAL in place of each EVALSHA. With an error, it returns the request as it was.
 func (s *Session) WithSources(words [][]byte) ([][]byte, error) {
 	replaced := slices.Clone(words)

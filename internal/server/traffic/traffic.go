@@ -72,7 +72,7 @@ type HotKey struct {
 
 // errorPrefixes starts with ERR, which also counts any that is not listed.
 var errorPrefixes = [...]string{
-	"ERR", "UNAVAILABLE", "TRYAGAIN", "MOVED", "INDOUBT", "REFUSED", "HELD", "IDREUSED", "IDEXPIRED", "IDERASED", "FELLOFF", "RESHARDED",
+	"ERR", "UNAVAILABLE", "MOVED", "INDOUBT", "REFUSED", "HELD", "IDREUSED", "IDEXPIRED", "IDERASED", "FELLOFF", "RESHARDED",
 	"WRONGTYPE", "CROSSSLOT", "NOAUTH", "NOPERM", "WRONGPASS", "CLUSTERDOWN", "WOULDWAIT", "NOSPACE",
 }
 

@@ -21,7 +21,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -43,8 +42,6 @@ type Options struct {
 	BeforeTable func()
 	// NextBlob returns a number above that of every blob file so far. See Engine.NextBlob.
 	NextBlob func() uint32
-	// Format returns the level of the node's folder.
-	Format func() format.Level
 	// Spare returns how many bytes of the disk may go to flushes, compactions and the lists of keys.
 	Spare func() int64
 	// Damaged is told of each damaged table, once it has been cut out, and of a damaged list of tables.

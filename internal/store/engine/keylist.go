@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
@@ -108,8 +107,7 @@ func (e *Engine) writeKeyList(path string) error {
 			out.Abort()
 			return err
 		}
-		// After a rollback no purge would remove the copy, with its keys' names.
-		if err := out.Finish(); err != nil || info.Size() > maxTwiceListed || e.opts.Format() < format.Ten {
+		if err := out.Finish(); err != nil || info.Size() > maxTwiceListed {
 			return err
 		}
 		return vfs.Copy(e.opts.FS, listPath(path), e.secondListPath(path))

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
@@ -71,7 +70,7 @@ func (e *Engine) setLostRecords(records []LostRecord) {
 	var err error
 	switch {
 	case len(records) == len(e.lostRecords):
-	case len(records) == 0 || e.opts.Format() < format.Ten: // After a rollback nothing would remove the keys' names.
+	case len(records) == 0:
 		err = disk.Remove(e.opts.FS, e.lostRecordsPath())
 	default:
 		err = disk.WriteTwice(e.opts.FS, e.lostRecordsPath(), records)

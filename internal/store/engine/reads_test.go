@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
@@ -31,7 +30,6 @@ func must(t *testing.T, err error) {
 func openOn(t *testing.T, files vfs.FS) *Engine {
 	e, err := Open(Options{Dir: "state", IncomingDir: "incoming", FS: files, Logger: slog.New(slog.DiscardHandler), Pacer: new(pacer.Pacer),
 		Spare:       func() int64 { return 1 << 40 },
-		Format:      func() format.Level { return format.Ten },
 		BeforeTable: func() {}, NextBlob: func() uint32 { return 0 },
 		Damaged: func(error) {}, Fail: func(err error) { panic(err) }})
 	must(t, err)

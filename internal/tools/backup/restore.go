@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
@@ -51,9 +50,6 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 		return nil, unchanged(fmt.Errorf("this backup is partial, and lacks chains %v; give --partial to restore the rest and leave those sealed", missing))
 	} else if slices.ContainsFunc(options.Empty, func(id view.ChainID) bool { return !slices.Contains(missing, id) }) {
 		return nil, unchanged(fmt.Errorf("--empty is only for the chains that the backup lacks, which are %v", missing))
-	}
-	if !c.fits(s.Manifest, c.layout) && c.settings.Format < format.Nine {
-		return nil, unchanged(fmt.Errorf("the backup has %d chains and the cluster has %d; run `picket upgrade` first", s.ChainCount(), len(c.layout)))
 	}
 	held, err := c.restorations(ctx)
 	if err != nil {
@@ -144,7 +140,7 @@ var errReshaping = errors.New("the cluster's chains are being split or merged; r
 // stay where they are until the restore ends, unless a move was ordered before. A chain's other troubles may hide its seal in the status.
 func (c *cluster) expectSameSlots(ctx context.Context) error {
 	sealed := func(chain control.ChainStatus) bool { return chain.Health == string(plan.Restoring) }
-	for due := time.Now().Add(c.settings.Lease); c.settings.Format >= format.Nine; wait.Sleep(ctx, 20*time.Millisecond) {
+	for due := time.Now().Add(c.settings.Lease); ; wait.Sleep(ctx, 20*time.Millisecond) {
 		if err := c.awaitNewStatus(ctx); err != nil {
 			return err
 		}

@@ -60,7 +60,7 @@ func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store,
 		audit(logger, conn, r)
 		var answer reply
 		replica := replicaOf(r.Chain)
-		err := caller.admit(r.Action, replica)
+		err := caller.admit(r.Action)
 		switch {
 		case err != nil:
 		case r.Action == actPurge:
@@ -78,7 +78,7 @@ func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store,
 		case replica == nil:
 			err = chain.ErrElsewhere
 		case r.Action == actSnapshot:
-			return sendSnapshot(ctx, conn, pace, readBy{replica, caller})
+			return sendSnapshot(ctx, conn, pace, replica)
 		case r.Action == actPosition:
 			answer.Seq, err = position(ctx, replica)
 		case r.Action == actDigest:
@@ -88,7 +88,7 @@ func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store,
 		case r.Action == actKeep:
 			err = whileWorking(ctx, conn, replica.Disk().KeepDisputed)
 		case r.Action == actChanges:
-			if err := sendChanges(ctx, conn, pace, readBy{replica, caller}, r); err != nil {
+			if err := sendChanges(ctx, conn, pace, replica, r); err != nil {
 				return err
 			}
 			continue

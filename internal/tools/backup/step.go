@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
@@ -218,8 +217,6 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 		if rows, err = command.FillTag(state, turn, s.Tag, s.RequestID, s.rows, s.Last); err != nil {
 			return nil, err
 		}
-	case s.Extra && !s.Spends && turn.Format >= format.Nine && command.HasReceipts(rows): // They could replace those of other tags.
-		return nil, errors.New("this command is of an earlier release than the cluster's format; run the restore again with the new release")
 	case s.Spends:
 		var err error
 		if rows, err = command.SpendAgain(state, turn, s.rows); err != nil {
@@ -241,7 +238,7 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 // refuseEarlierIDs is needed since nobody knows which UUIDv7s were spent in the chain's last moments (B4).
 func (s *step) refuseEarlierIDs(state kv.Reader, turn kv.Turn) kv.Batch {
 	now := outvoted(turn.Time.Time(), s.Clocks)
-	if turn.Format >= format.Ten && s.Served != nil && s.Served.Len() > 0 {
+	if s.Served != nil && s.Served.Len() > 0 {
 		return command.RefuseIDsBefore(state, *s.Served, now, s.Retention)
 	}
 	return command.RaiseHorizon(state, now)

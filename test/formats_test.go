@@ -13,39 +13,38 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // U3
 //
 //ci:long
-func TestACommandOfFormatNineCopiesAtTenButRestoresNothing(t *testing.T) {
+func TestACommandOfTheLastReleaseCopiesAtTheNewFormatButRestoresNothing(t *testing.T) {
 	t.Parallel()
 	const step = "run the restore with the release that the nodes run"
-	old, c := clustertest.ReleaseBinary(t, releaseOfFormat9), clustertest.StartRelease(t, releaseOfFormat9, threeNodes(2))
-	nine, ten, archive := t.TempDir(), t.TempDir(), t.TempDir()
+	old, c := clustertest.ReleaseBinary(t, lastRelease), clustertest.StartRelease(t, lastRelease, threeNodes(2))
+	older, newer, archive := t.TempDir(), t.TempDir(), t.TempDir()
 	wallets := someWallets(t, c)
-	run(t, old, "backup", nine, "--managers", managers(c))
+	run(t, old, "backup", older, "--managers", managers(c))
 	c.KillAll()
 
 	fresh := clustertest.Start(t, threeNodes(2))
-	expectRefusalOf(t, old, step, "restore", nine, "--managers", managers(fresh))
-	picket(t, fresh, "restore", nine)
-	run(t, old, "backup", ten, "--managers", managers(fresh))
-	expectRefusalOf(t, old, step, "restore", ten, "--tag", player(1), "--managers", managers(fresh))
+	expectRefusalOf(t, old, step, "restore", older, "--managers", managers(fresh))
+	picket(t, fresh, "restore", older)
+	run(t, old, "backup", newer, "--managers", managers(fresh))
+	expectRefusalOf(t, old, step, "restore", newer, "--tag", player(1), "--managers", managers(fresh))
 	run(t, old, "verify", "--managers", managers(fresh))
 	archiveDuring(t, old, fresh, archive, func() {})
 	fresh.KillAll()
 
-	behind := clustertest.StartRelease(t, releaseOfFormat9, threeNodes(2))
-	for _, dir := range []string{ten, archive} {
-		expectRefusalOf(t, old, "data of format 10", "restore", dir, "--managers", managers(behind))
-		expectRefusal(t, "data of format 10", "restore", dir, "--managers", managers(behind))
+	behind, tooNew := clustertest.StartRelease(t, lastRelease, threeNodes(2)), fmt.Sprint("data of format ", format.Known.Newest)
+	for _, dir := range []string{newer, archive} {
+		expectRefusalOf(t, old, tooNew, "restore", dir, "--managers", managers(behind))
+		expectRefusal(t, tooNew, "restore", dir, "--managers", managers(behind))
 	}
 	restartOn(t, behind, clustertest.Binary(t))
-	if said := picket(t, behind, "upgrade"); strings.Contains(said, "UNAVAILABLE") {
-		t.Errorf("an upgrade from format 9 tells of that format's changes: %s", said)
-	}
+	picket(t, behind, "upgrade")
 	picket(t, behind, "restore", archive)
 	wallets.expectIn(t, behind)
 }
