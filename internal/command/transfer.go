@@ -57,6 +57,9 @@ func (x *execution) take(t *transfer) result {
 		outcome := x.runHalf(func() error { return x.explained(t, waitIfHeld(x.takeAtHome(t))) }, outcomePending)
 		if outcome.is(failure(ErrInEscrow)) { // That passes, so it must not spend the ID.
 			return outcome
+		} else if outcome.is(failure(ErrTransferPending)) { // So does this, and the node waits for it.
+			x.fail(ErrTransferPending)
+			return outcome
 		} else if outcome.is(outcomePending) {
 			x.post(t)
 			x.changeEscrow(t, +1)
@@ -124,6 +127,9 @@ func (x *execution) takeAtHome(t *transfer) error {
 		return err
 	}
 	x.rollBack(before)
+	if err := x.awaitPendingGoods(t); err != nil {
+		return err
+	}
 	for i := range t.home.legs {
 		l := &t.home.legs[i]
 		if l.isLine() && len(l.step.args[0]) > maxHomeKey {
