@@ -186,6 +186,7 @@ func chainProblems(s *control.Status, f findings) (found []control.Problem) {
 	type trouble struct {
 		writable     bool
 		problem, fix string
+		disks        int // of a chain that has lost most of its members, and otherwise 0
 	}
 	var troubles []trouble
 	chains, awaited := map[trouble][]int{}, map[trouble][]string{}
@@ -197,12 +198,15 @@ func chainProblems(s *control.Status, f findings) (found []control.Problem) {
 			continue
 		}
 		d := diagnoses[id]
-		t := trouble{chain.Writable, d.Problem, fixFor(s, f, d)}
+		t := trouble{chain.Writable, d.Problem, fixFor(s, f, d), 0}
+		if d.Health == plan.Short && 2*len(chain.Members) < s.Settings.Replicas {
+			t.disks = len(chain.Members)
+		}
 		if t.writable && d.Health == plan.Whole {
 			continue
 		}
 		if chains[t] == nil {
-			if t.writable {
+			if t.writable && t.disks == 0 {
 				troubles = append(troubles, t)
 			} else {
 				troubles = slices.Insert(troubles, 0, t)
@@ -216,6 +220,9 @@ func chainProblems(s *control.Status, f findings) (found []control.Problem) {
 			effect = "still writable"
 		} else if diagnoses[chains[t][0]].Health == plan.Unheard {
 			effect = "not known to be writable"
+		}
+		if t.disks > 0 {
+			effect = fmt.Sprintf("AT RISK on %s of %d, and %s", counted(t.disks, "disk"), s.Settings.Replicas, effect)
 		}
 		what := fmt.Sprintf("%s (%s), %s: %s", counted(len(chains[t]), "chain"), abridge(chains[t]), effect, cmp.Or(t.problem, "its head is not ready"))
 		if nodes := awaited[t]; len(nodes) > 0 {

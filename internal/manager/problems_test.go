@@ -2,6 +2,7 @@ package manager
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -67,5 +68,24 @@ func TestALoneClockIsAProblem(t *testing.T) {
 		Nodes: []control.NodeStatus{{NodeInfo: view.NodeInfo{Name: "n1"}, Up: true, LoneClock: true}}}
 	if found := problems(status, findings{}); len(found) != 1 || !strings.Contains(found[0].What, "(n1) refuse writes with a lifetime") {
 		t.Errorf("%+v", found)
+	}
+}
+
+func TestAChainOnOneOrTwoDisksIsToldFromOneThatLacksAMember(t *testing.T) {
+	s, f := &control.Status{Leader: "m1", Settings: view.Settings{Replicas: 5}}, findings{}
+	for id, members := range []int{4, 3, 2, 1} {
+		s.Chains = append(s.Chains, control.ChainStatus{ID: view.ChainID(id), Writable: true, Members: make([]string, members)})
+		f.diagnoses = append(f.diagnoses, plan.Diagnosis{Health: plan.Short, Problem: "lacks a member"})
+	}
+	var said []string
+	for _, problem := range chainProblems(s, f) {
+		said = append(said, problem.What)
+	}
+	if want := []string{
+		"1 chain (3), AT RISK on 1 disk of 5, and still writable: lacks a member.",
+		"1 chain (2), AT RISK on 2 disks of 5, and still writable: lacks a member.",
+		"2 chains (0, 1), still writable: lacks a member.",
+	}; !slices.Equal(said, want) {
+		t.Errorf("status says %q", said)
 	}
 }
