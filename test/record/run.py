@@ -28,7 +28,7 @@ def cluster(binary):
     if "-users" not in GEN:
         return Cluster(flags=flags, **settings)
     ENV["PICKET_USER"] = ENV["PICKET_PASSWORD"] = "root"
-    return WithUsers({"tenant": "~{w1* +@all", "reader": "read-only"}, **settings)
+    return WithUsers({"tenant": "~{w1* +@all +scan +randomkey +picket|scan", "reader": "read-only"}, **settings)
 
 
 def story():
