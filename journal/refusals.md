@@ -160,8 +160,7 @@ The `overload` and `greedy` drills want 32 cores, and were not run. Nor were Jed
 
 ## How long a slot stays moved
 
-After a `MOVED`, the slot's later commands on that connection get it too, until the node is the slot's head again. If
-only reads were moved, the node serves reads again once it is a member, or is listed as a replica of the same master.
+For good, since [only a stopping node now says it](libraries.md#moved).
 
 `test/known/run redis_glide_batch_scattered redis_ioredis_retries_scattered` shows the two reorderings by libraries that
 are easy to meet. Both happen on Redis Cluster too.

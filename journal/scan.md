@@ -93,7 +93,7 @@ These rules lie behind the limits on [a tour of the masters](../docs/commands.md
   So a tour may take any time, if it begins within an hour of reading the cluster map, and after that hour never pauses for ten minutes.
 - A node that is in touch with no leading manager covers every chain that it holds.
 - After a restart of everything, a node lists itself as the master of each chain whose head has not come back, and covers that chain as one that it has headed.
-- Start a tour again if the client's map lacked some slots, or if such a node has lost its folder, where it notes those chains.
+- Start a tour again if the client's map lacked some slots. A node that is new, or has lost its folder or address, [covers every chain](libraries.md#tours).
 - `picket manager rebuild` forgets who headed what, so after it every node counts as a former head of every chain.
 - For node-redis, every master also covers [each chain that has former heads](bugs/apps_node_redis_scan_misses_keys.md).
 

@@ -1,6 +1,6 @@
 # A later write passes one that got MOVED, if the slot's head leaves the node and comes back
 
-Scripts: `callers_k13_pipeline_passes_moved`. **Open.**
+Scripts: `callers_k13_pipeline_passes_moved`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `callers`.
 - **How it showed.** Promise (docs/pipelines.md): "On one connection, the commands of one slot take effect in the order in which
@@ -15,6 +15,6 @@ Scripts: `callers_k13_pipeline_passes_moved`. **Open.**
   Nor did it keep the order for go-redis: a tester saw 12 of 12 pipelines reordered, since it sends on to both nodes at once.
 - **Not chosen** (reasoned). No timer can tell a stalled pipeline from a new request. One `UNAVAILABLE` lets the next command
   pass. Closing at once has go-redis repeat the writes of its pipeline that were applied. Naming the first target again bounces for ever.
-- **Left to try.** Give `MOVED` only at a node that is stopping, since no head comes back to that. Stock clients would then keep
-  a stale map, and pay a hop for it.
-- **Test.** `test/known/callers_k13_pipeline_passes_moved.py`, which is expected to fail.
+- **Fix.** [Only a node that is stopping says `MOVED`](../libraries.md#moved), and a slot's first one then stays, with the same target.
+- **Test.** `TestANodeThatStaysForwardsAndNeverSaysMoved` and `TestAMovedSlotStaysMovedToTheSameNode` in `internal/server`, and the simulator's mutants of P4.
+- **Cost.** A client that does not refresh its map [pays a hop](../libraries.md#what-an-old-map-costs).

@@ -18,6 +18,6 @@ Scripts: `callers_k19_scan_tour_short`. **Fixed.**
 - **An empty folder.** A stand-in that came back with one had lost the file. It cannot tell that from being new, and to cover everything on each new node would repeat keys in every new cluster.
   A manager can tell: when the node connects, before its report is heard, the map has its name or not. The manager's first message says so, and the node then stands in for every slot, and syncs that before it claims the folder.
   So for at least an hour, such a node's `SCAN` and `KEYS` cover the whole cluster.
-- **What is left.** The limits of an hour and of ten minutes. [Some wiped nodes are not told](tide_tour_misses_replaced_master.md).
+- **What is left.** The limits of an hour and of ten minutes.
 - **Test.** `TestAStandInCoversItsChainAfterARestart` and `TestAMasterScansWhatAClientMayTakeItToHead` in `internal/server`, and
-  `TestAfterARebuildAnyNodeMayHaveBeenAHead` in `internal/protocol/plan`. `TestANodeThatHasLostItsFolderScansEveryChainAndANewOneNone` in `test`.
+  `TestAfterARebuildAnyNodeMayHaveBeenAHead` in `internal/protocol/plan`. `TestANodeScansEveryChainUnlessItsFolderHasServedAtItsAddress` in `test`.

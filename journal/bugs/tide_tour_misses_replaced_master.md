@@ -6,7 +6,7 @@ Scripts: `tide_tour_misses_replaced_master`. **Fixed.**
 - **How it showed.** A master lost its folder, and a node of a new name started at its address. A tour of the old map met 500 of 1,000 keys, with no error (5 of 5).
 - **Cause.** The manager told an empty node to stand in for every slot only if it knew its name. A client's map has addresses.
 - **Fix.** A known address counts as well.
-- **What is left,** by reading; none of it was run. An empty node is not told by a manager of `07516e4a`, by one that has neither a map nor the node in its own folder, or after `picket node forget`.
-  Nor is a node that keeps its folder and takes a master's address. So docs/commands.md says again to start such a tour over.
-- **Test.** `TestAnEmptyNodeIsToldThatItTakesAKnownNameOrAddress` in `internal/net/control`.
+- **A second fix.** A manager could not tell a node after `picket node forget`, or one that kept its folder and took a master's address.
+  So [the folder now records its address](../libraries.md#tours), and any node that is new or has another one covers every chain.
+- **Test.** `TestAnEmptyNodeIsToldThatItTakesAKnownNameOrAddress` in `internal/net/control`, and `TestANodeScansEveryChainUnlessItsFolderHasServedAtItsAddress` in `test`.
 - **Cost.** For at least an hour, such a node's `SCAN` and `KEYS` cover the whole cluster.

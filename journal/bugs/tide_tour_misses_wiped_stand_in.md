@@ -7,6 +7,6 @@ Scripts: `tide_tour_misses_wiped_stand_in`. **Fixed.**
 - **Cause.** A manager judged the node by its map when it connected, and hands out no map until a quorum has told it its floor.
 - **Fix.** Until it has a map, it goes by the nodes that its own folder had when it started.
 - **Not chosen.** To decide when the first map comes. In a new cluster that map has every node, by its own report, so each would repeat all keys for an hour.
-- **What is left.** See [its sibling](tide_tour_misses_replaced_master.md).
+- **Since then.** See [its sibling](tide_tour_misses_replaced_master.md).
 - **Test.** `TestAnEmptyNodeIsToldThatItTakesAKnownNameOrAddress` in `internal/net/control`. Only the script has shown that the manager hands its nodes to the hub.
 - **Cost.** None beyond the sibling's.
