@@ -32,7 +32,7 @@ var (
 	ErrIDReused = errors.New("picket: request ID reused")
 	// ErrFirstApplied and ErrFirstRefused come with [ErrIDReused] and [ErrIDErased], and say what became of the ID's first use.
 	// After ErrFirstApplied the order is paid, and a new ID would charge for it again. ErrIDReused has neither if that use
-	// may have been another hash tag's, as only one from before `picket upgrade` can.
+	// may have been another hash tag's, as only one that format 8 stored can.
 	ErrFirstApplied = errors.New("applied")
 	ErrFirstRefused = errors.New("refused")
 	// ErrIDExpired says that the request ID is too old for the cluster to tell
@@ -66,7 +66,7 @@ type RefusedError struct {
 	Step   int    // the index of the step, counting from 0 like the replies; -1 if a restore has lost which of a Transfer's it was
 	Reason string // the server's words
 	// Key is the step's key, and Found what it found there: "" for nothing. They are cut to 128 and 64 bytes. Both are empty
-	// if the server does not say: for a Transfer's other half, if the user may not read the key, and before `picket upgrade`.
+	// if the server does not say: for a Transfer's other half, and if the user may not read the key.
 	Key, Found string
 
 	ofScript bool // Reason is a script's own text, and proves nothing
@@ -75,7 +75,7 @@ type RefusedError struct {
 func (e *RefusedError) Error() string { return fmt.Sprintf("%v: %s", ErrRefused, e.Reason) }
 func (e *RefusedError) Unwrap() error { return ErrRefused }
 
-// Is matches [ErrHeld]. It goes by the reason, which is the same before `picket upgrade`, when the error's word is REFUSED.
+// Is matches [ErrHeld]. It goes by the reason, since an outcome that format 8 stored has the word REFUSED.
 func (e *RefusedError) Is(target error) bool {
 	reason, _, _ := strings.Cut(e.Reason, evidenceMark)
 	return target == ErrHeld && !e.ofScript && strings.Contains(reason, "may yet be refunded")
@@ -165,8 +165,7 @@ func judgeWords(err error) failure {
 		return failure{err: refusal, outcome: true}
 	case "IDREUSED":
 		if strings.Contains(text, "another hash tag") { // Its first word may then be of another player's order.
-			// A refusal for that reason ends with `picket upgrade`, so an attempt that is still on its way may be applied.
-			return failure{err: explained(ErrIDReused), outcome: !strings.Contains(text, "picket upgrade")}
+			return failure{err: explained(ErrIDReused), outcome: true}
 		}
 		return failure{err: withFirstUse(ErrIDReused, text), outcome: true}
 	case "IDERASED":

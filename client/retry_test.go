@@ -140,10 +140,8 @@ func (n *scriptedNode) answer(words []string) (answer string) {
 	return "+OK"
 }
 
-const slotHasID = "-IDREUSED refused, since another hash tag of this slot has used this request ID; after `picket upgrade`, each tag has its own"
-
 func TestAnotherPlayersOrderIsNotTakenForTheFirstUse(t *testing.T) {
-	for _, reply := range []string{slotHasID, "-IDREUSED applied, with other steps, under an earlier release, and perhaps by another hash tag of this slot"} {
+	for _, reply := range []string{"-IDREUSED applied, with other steps, under an earlier release, and perhaps by another hash tag of this slot"} {
 		node := &scriptedNode{script: []string{reply}}
 		_, err := node.dial(t).Commit(t.Context(), NewTxn().IncrBy("k", 1))
 		if !errors.Is(err, ErrIDReused) || errors.Is(err, ErrFirstApplied) || errors.Is(err, ErrFirstRefused) {
@@ -164,7 +162,6 @@ func TestWhatARetryConcludes(t *testing.T) {
 		"held goods end the doubt":             {script: []string{"-INDOUBT a", "-HELD GIVE finds the goods held by transfers that may yet be refunded (TXN step 2)"}, want: ErrHeld},
 		"a reused ID says that it was applied": {script: []string{"-INDOUBT a", "-IDREUSED applied, with other steps"}, want: ErrFirstApplied},
 		"or that it was refused":               {script: []string{"-IDREUSED refused, with other steps"}, want: ErrFirstRefused},
-		"the upgrade may yet free an ID":       {script: []string{"-INDOUBT a", slotHasID}, want: ErrIDReused, inDoubt: true},
 		"a refusal ends the doubt":             {script: []string{"-INDOUBT a", "-REFUSED step 1: b"}, want: ErrRefused},
 		"so does an error in a step":           {script: []string{hangUp, "-ERR overflow (TXN step 1)"}, want: ErrInvalid},
 		"unless it is not stored":              {script: []string{hangUp, "-ERR a (TXN step 1) (this attempt only)"}, want: ErrInvalid, inDoubt: true},

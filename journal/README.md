@@ -26,6 +26,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [second-sync](second-sync.md): half as many group commits, and why the next frame cannot be the note
 - [lease](lease.md): how long a failover takes, and keeping reads going through it
 - [pair-leases](pair-leases.md): leases for each pair of nodes, resting replicas, and what an idle node costs
+- [commit-and-aside](commit-and-aside.md): the rules for a commit in four hops, and for a late member to step aside; not built
 - [useful-answers](useful-answers.md): a member that answers, and yet stops its chain
 - [copied-folders](copied-folders.md): telling a folder from its copy, against forks and lost writes
 - [judging-moves](judging-moves.md): asking in every round whether a move is wanted, fits and gains
@@ -46,6 +47,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [a-chains-end](a-chains-end.md): gaps that follow their slots, and when a retired chain may go
 - [request-ids](request-ids.md): why an ID belongs to every tag that its request names, at no cost to a purchase
 - [trades](trades.md): unique items, fees, further payees, and refusals that explain
+- [limits-at-home](limits-at-home.md): making a `REQUIRE` hold against transfers that are pending
 - [old-formats](old-formats.md): why a release works at two formats and opens five
 - [moving-slots](moving-slots.md): the design of splits and merges, and what its model found
 - [slot-map](slot-map.md): which splits and merges, routing while the map is behind, scans and the feed

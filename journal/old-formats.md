@@ -51,6 +51,21 @@ Another test rolls from `f1a3a4a`, back, forward and through `picket upgrade`, u
 **`picket upgrade` was refused by a new leader,** 12 ms into its term, for a node that "does not answer" and was running. A test met that once on a busy machine.
 For its first two leases a leader now tells the command to try again.
 
+## Raising the floor to 10
+
+The steady state is about to be rebuilt, and each gate would have had to be rebuilt with it. So `Known.Oldest` rose from 8 to 10 in the same way, and format 11 began.
+**543 lines of the product went and 135 came,** in 85 files (measured); a review had guessed 1,000. Gone are `TRYAGAIN` and the rewording of refusals, `NeedsNine`, whole maps as JSON,
+protobuf frames for all but views, and the judging of commands that know no moves. A command must now know format 10, and a restore the cluster's own.
+
+**The gates hid things again.** Any test that left the format at 0 ran the oldest behaviour:
+
+- The planner's stories of 20 and 30 nodes had run with no cells, which no cluster of format 9 does. Four expected outputs changed, and [a second reader compared them](changed-checks.md).
+- The chain's stories had never sent a probe (M10). Their harness now delivers them.
+- The store's tests ran without bundles of IDs unless they asked, and the server's without signatures or evidence.
+
+Old folders are still written by the real releases, built from the history, and not kept as samples. A sample would save a build for each format,
+but it would hold its managers' addresses and its deadlines, and would be a copy to the rules that look for copies (reasoned, not tried).
+
 ## Trying an upgrade
 
 Releases up to `622ca45` have no format levels, so their data moves by backup and restore. For the later ones, this

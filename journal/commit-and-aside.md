@@ -1,0 +1,67 @@
+# One design for the commit, and for stepping aside
+
+**Nothing here is built or simulated.** It is reasoned from the measurements below, and written down first so that the parts are built to one set of rules.
+
+## The problem
+
+- A prototype with five synced copies carries the peak at 1.7 µs an operation, and Picket takes 13.4. With Picket's marks and questions, the same lean code takes 1.75 times as much:
+  a key is dirty for several hops, so a node asks 7,000 questions a second, where the prototype stops for a dirty key 25 times.
+- On 21 machines a typical write took 48 ms, where three hops and a sync would take 11. One stalling disk held writes for 13.7 s.
+- The brief rules out a quorum. The tail commits, only after every member has synced, and a dirty read can always ask the tail.
+
+## The options
+
+| Commit | Hops | A key is dirty | Judged |
+|---|--:|---|---|
+| Today: entries and marks go down the chain | 5 | From a member's own sync, for up to four hops and the slowest disk | Stays for regions, and until format 11 |
+| The prototype: anyone commits on five marks | 3 | For one hop | **Unsafe beside questions.** A has five marks and shows the new value. B asks the tail, which lacks one mark, and then shows the old value |
+| The same, but a tail that has marked holds its answers | 3 | For one hop | Safe, but one frozen member then blocks dirty reads, and the tail no longer commits |
+| Each marks at its own sync, and tells the tail | 3 | Until the slowest disk has synced | With 30 ms stalls the prototype's reads then waited 33 ms, unless they asked |
+| The tail gathers the syncs, and then asks for marks | 5 | For one round trip | Two hops more than needed |
+| **All hear of the syncs, and then each marks and tells the tail** | 4, or 3 | For one round trip | Chosen |
+
+The last three differ only in *when* a member marks. Safety needs only that it has synced first. So there is one rule, and the timing is a policy that may change from entry to entry.
+
+## The rules of the commit
+
+**The shape is data.** A view says whether it is a *line* or a *star*, so its members agree, and the shape changes only with a view. From that, each member knows who feeds it,
+whom it feeds, whose marks it gathers, and who gets its own. In a line those are its neighbours. In a star the head feeds all, and the tail gathers from all. One loop serves both.
+
+| Rule | Becomes | Its mutants |
+|---|---|---|
+| V4 | A member takes entries only from its feeder in its newest view, and only if they continue its log. **A proven member may have to truncate,** since a new head may hold less than it does. That head never marked those entries, and has left their view, so they can never commit | Take entries from an old head; never truncate; truncate without a conflict |
+| W2 | A member sends entries to those whom it feeds, without waiting for its disk | |
+| W3 | A member's mark is the lowest of what it has synced, what it has made dirty, and the marks that it gathers. The tail commits up to its own mark. A mark counts only in the view that it names, and none is sent until it covers that view's marker, and L3 allows | Leave out one member's mark; mark before the sync; send before making dirty; count a mark of an earlier view; mark entries that do not match the head's; skip L3 at a middle member |
+| W4 | As it is. Only the tail says what has committed | Commit on five marks at another member |
+| R1 to R3, R6 | As they are. Nothing commits without the reader's own mark | |
+| R4, R5 | A truncation lowers the member's mark, takes the lost entries out of the dirty set, and starts waiting reads over | Keep the mark, so that the new entries are never made dirty |
+| New: hints | Each member tells all what it has synced. **No safety rests on that.** The simulator loses, delays and forges hints | |
+
+**When to mark (policy).** A quiet node marks as soon as it has synced, so a lone write takes three hops. A node that is busy with reads waits until the hints say that all have synced,
+or for one round more than usual, and then marks just after a turn's reads. The tail takes marks between its beats, and answers at once. With links under half a beat, the commit is back before the next turn's reads.
+Otherwise a read that finds a dirty key asks the tail, as now. Common beats make the five marks fall together, and nothing else.
+
+**To check before building:** whatever in C3, C5 and D4 takes one member's log for a prefix of its predecessor's. Logs of one view are still prefixes of its head's, and a member that lacks an entry still proves that it had not committed there.
+
+**To measure first:** the round trip to the tail between real machines was about 4 ms, or two beats. There, lazy marks may lose to marks at the sync with R6 for a whole node. Both are policies under the same W3, so time both.
+
+## The rules of stepping aside
+
+A trial of 200 lines took an 800 ms stall's slowest write from 815 ms to 83, and to 63 with one unsafe change. With a fixed threshold on one busy disk, it made 56 departures for six stalls.
+
+| Rule | Says | Its mutants |
+|---|---|---|
+| A1: Late beside its mates | The hints are the measure. A member is *late* for the time since most of its mates had an entry that it has not yet marked. Any member can see that, so a sick tail is seen too, and disks that are slow together make nobody late. A head that is slow to send is seen by the echo of each frame. The threshold exceeds the measured time of a change of view | Judge by a fixed time |
+| A2: A node, not a chain | Nodes report who is late. The manager acts on a node's own word, or on that of two others that are not late themselves, and in one batch for all its chains | Believe one accuser |
+| A3: Ask first | Only a view takes a member out (V1), and it hands its promises back only as it adopts that view (L3). Nothing on that path waits for its disk or its owner. A frozen member cannot hand back, and so still costs a lease | Hand back before the view |
+| A4: The floor | The view keeps three proven members, or `min-replicas`, in two zones, so V7 needs no bar. If a late member would have to stay, nobody leaves. A cell has two nodes aside at most, and a region keeps its last member. A death below the floor takes any learner back | Go below three |
+| A5: A head keeps its replies | As a learner, it replies once it is fed *that very position* as committed, and W5 is met. If a committed entry displaces its own, the write goes to the new head. A snapshot or the deadline makes it `INDOUBT`. A reply with no effects runs again | Reply by the sequence number alone |
+| A6: W5 stays whole | Its clause marked † stays, which the trial dropped. The head may ask the manager while the marker travels, and one question serves all of a node's short chains. With no majority nobody leaves or returns, so a chain that is short by choice refuses writes | Drop † |
+| A7: Return | A learner returns once its syncs have been quick for its term, which starts at 1 s and doubles. The manager keeps the strikes. An idle learner probes its disk. A node that stays aside for `node-wait` is replaced. Clients go on using it | Return at once |
+| A8: No wave | In a star only the head and the tail have a place, so a newcomer may join before the tail, and nothing is evened out for a minute | Let a newcomer be the head |
+| A9: Proof of an exit | A parent that has waited for the node's exit hands back its promises, and names the process by its random number (L9). A refused connection, a reset or a stopped process is no proof. A `kill -9` of the parent must end the child, and then something else must give the proof | Take a refusal for proof |
+
+A1 replaces the thresholds for disks, pauses and lossy links, and most of quarantine. Silence (M2) stays, since it needs no entry in flight.
+
+**Open in A9.** The operator kills the process that they started, which is the parent. So the *watcher* has to be the child: it holds one end of a pipe whose other end only the node has, and the kernel closes that at the exit.
+A closed pipe can come before the node's last thread has stopped sending, so wait on a pidfd. Under systemd and in a container the watcher is killed with the node, unless the unit's `KillMode` spares it, or a small init is PID 1.
