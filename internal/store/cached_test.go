@@ -55,6 +55,11 @@ func (s *testStore) misses(c view.ChainID, key string) bool {
 	return r.Missed()
 }
 
+// mustBeRead is a change that may take a key's last field, so that a write-back has to read the key if it is cold.
+func mustBeRead(key string) kv.Op {
+	return kv.Op{Kind: kv.Delete, Key: []byte(key), Field: []byte("f")}
+}
+
 // stallWriteBack starts a write-back, and returns once it has only so many keys
 // left. It stalls at the first key that it has to read, until finish is called.
 func (s *testStore) stallWriteBack(id view.ChainID, keysLeft int) (finish func()) {
@@ -81,11 +86,11 @@ func TestFillLosesToApply(t *testing.T) {
 		s, _ := coldStore(t, put("dk", "f", []byte("old")), put("dk", "g", noise(0, 100)))
 		key := []byte("dk")
 		r := s.Chain(1).Read(key, key)
-		s.commit(1, entry(2, put("dk", "f", []byte("new"))))
+		s.commit(1, entry(2, put("dk", "f", []byte("new")), mustBeRead("dz")))
 		finish := func() {}
 		switch stage {
 		case "being written back":
-			finish = s.stallWriteBack(1, 1)
+			finish = s.stallWriteBack(1, 2)
 			s.get(1, "dk", "g")
 		case "written back":
 			s.Chain(1).writeBack()
@@ -384,9 +389,9 @@ func TestValuesOutlastLaterReadsOfALargeReading(t *testing.T) {
 // The replay is long enough to write back on its way, and the power is cut again after it.
 func TestPowerCutAmidASplitWriteBack(t *testing.T) {
 	t.Parallel()
-	first := []kv.Op{put("dz", "", []byte("old")), put("t1", "", nil)}
+	first := append(asRows("dz"), put("dz", "", []byte("old")), put("t1", "", nil))
 	s, disk := coldStore(t, first...)
-	s.get(1, "da", "") // Now only dz has to be read.
+	s.get(1, "da", "") // Now only dz, which has rows, has to be read.
 	log := []kv.Entry{entry(1, first...)}
 	log = append(log, entry(2, bulk("da", 1<<20)...))
 	for i := range maxCopyingBytes >> 20 {

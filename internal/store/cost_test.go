@@ -193,7 +193,7 @@ func TestAWriteBackHoldsFewOfTheRecordsThatItReads(t *testing.T) {
 	s, _ := coldStore(t)
 	e := entry(2)
 	for i := range maxBatchReads * 2 {
-		e.Effects.Add(put(fmt.Sprint("d", i), "", nil))
+		e.Effects.Add(mustBeRead(fmt.Sprint("d", i)))
 	}
 	s.commit(1, e)
 	c := s.Chain(1)

@@ -84,7 +84,7 @@ func TestANewKeyIsNeverTakenForAbsent(t *testing.T) {
 			var finish func()
 			for stage, reach := range []func(){
 				func() {},
-				func() { s.commit(1, entry(2, put(made, "", []byte("paid")), put("dcold", "", nil))) },
+				func() { s.commit(1, entry(2, put(made, "", []byte("paid")), mustBeRead("dcold"))) },
 				func() { finish = s.stallWriteBack(1, 2) },
 				func() { finish() },
 			} {

@@ -85,26 +85,6 @@ func TestASumLetsAPeerThatIsFarBehindSupplyOnlyTheRightVersion(t *testing.T) {
 	}
 }
 
-func TestNoSumsAreOnFileWhileARollbackIsPossible(t *testing.T) {
-	t.Parallel()
-	files := vfs.NewMem()
-	s := open(t, testOptions(files))
-	s.commit(1, entry(1, replaced("dsave", noise(1, 400))...))
-	must(t, s.flush())
-	must(t, s.Close())
-	for _, table := range filesWith(t, files, "node/data/state", string(noise(1, 32))) {
-		flipIn(files, table, noise(1, 32))
-	}
-	s = open(t, testOptions(files))
-	defer s.Close()
-	if s.tryMend(group{}); len(s.engine.LostRecords(1)) != 1 {
-		t.Fatal("the key's sum is unknown")
-	}
-	if _, err := files.Stat("node/data/state.sums"); err == nil {
-		t.Error("the key's name is in a file that format 9 never removes")
-	}
-}
-
 func TestNoStaleKeyIsTakenFromPeersThatAreFarBehind(t *testing.T) {
 	t.Parallel()
 	var mended uint64

@@ -97,8 +97,6 @@ func (b *Batch) ChangeRecord(key []byte, delta record.Record) {
 // ChangeUnread changes a key of which the caller knows nothing, without reading its record, and reports whether it could.
 // It cannot if the key has rows or is in a Hole, or if the delta may take its last field. The filters of the tables of rows
 // tell the first, and they are tiny. The record may grow beyond record.MaxSmallBytes, until the next Change.
-//
-// It needs format 9: earlier releases know neither such a record, nor a delta with none beneath it.
 func (b *Batch) ChangeUnread(key []byte, delta record.Record) bool {
 	if !delta.IsWhole() && !putsAny(delta) {
 		return false
