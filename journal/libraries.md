@@ -55,7 +55,9 @@ The rule is `lane.Moved`, which has no clock and no counter. Three details have 
 
 - **A slot's `MOVED` always names the same node.** go-redis sends to all the nodes that a pipeline's replies name at once. The simulator's client
   used to send everything to the last one, which hid that. It now does as go-redis does, and has lost both of its excuses for a reordering.
-- **A connection that sends a key of which the node was never the master gets no new `MOVED`.** That guess costs at most an error, and never the order.
+- **A connection that seems to have no map gets no new `MOVED`.** It has sent a key of which the node was never the master, or has named its library and
+  has ignored eight. A wrong guess costs errors, and never the order. With only the first sign, a plain go-redis client failed 256 calls at a node that had
+  been its region's only master, against 2 before. An unnamed client with no cluster mode still would, unless it uses the second port.
 - **The replica port never says it.** StackExchange.Redis follows one `MOVED`, to a replica of the named master, which can be the stopping node again.
   That is by reading, and by an earlier run's 24 to 201 failed reads in each stop. The library was **not run** on this change.
 
@@ -101,10 +103,13 @@ A planner that moved fewer heads would save most of this cost. go-redis pays it 
 
 | Case | Cause | Now |
 |---|---|---|
-| A stopping node, with regions | It listed other regions' members for the chains that it had left, and each of those counts by its own region's list | A list never mixes regions. The node stands in as any other does, or, if it was its region's last member, gives another region's whole list |
+| A stopping node, with regions | It listed other regions' members for the chains that it had left, and each of those counts by its own region's list | A list never mixes regions. The node gives the list of a region that has every chain. If there is none, it stands in, and serves those chains |
 | A tour of replicas, beside a stand-in | The replica did not know for which chains its master stood in. Found by reading | A replica covers each chain whose master cannot be listed |
 | node-redis reconnects | The chains that its scan had skipped were lost with the connection | With no record, every slot before the cursor counts as skipped. Two scans at one cursor share their records |
 | A node takes a master's address | Only a manager could say so, and not after `picket node forget`, or of a node that had kept its folder | The folder records its address. A node that is new, or at another address, covers every chain |
+
+**Tried first:** to stand in whenever the region had another member, which keeps clients in their region. The node then named itself and said `MOVED`, and
+node-redis failed 17 of 552 rounds with too many redirections (measured). So a client may go on in another region until it next asks one of its seeds.
 
 Not chosen (reasoned): to refuse the map at a stopping node, which strands a client that knows no other; and to give node-redis every chain at every master,
 which needs no record, but reads the store once for each node.

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -60,6 +62,24 @@ func TestAStoppingNodeServesAClientThatHasNoMap(t *testing.T) {
 			plain.send("SET b 1", "SET a 1", "SET f 1", "SET b 2").want("-MOVED...", "+OK", "+OK", "-MOVED...")
 		})
 	})
+}
+
+// The node may have been the master of every key. A library that has a name would have fetched a new map by now.
+func TestAStoppingNodeServesANamedClientThatIgnoresMoved(t *testing.T) {
+	for library, want := range map[string]int{"go-redis": 8, `""`: 20} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			client, moved := c.connect("a").send("CLIENT SETINFO LIB-NAME "+library).want("+OK"), 0
+			whileDraining(t, c, func() {
+				c.nodes["a"].Map().Chain(1).FormerHeads = []string{"a"}
+				for i := range 20 {
+					moved += strings.Count(client.send(fmt.Sprint("GET key", i)).reply(), "MOVED")
+				}
+			})
+			if moved != want {
+				t.Errorf("%s got MOVED %d times, and not %d", library, moved, want)
+			}
+		})
+	}
 }
 
 // StackExchange.Redis would follow a MOVED to the same port, and fail at the second.

@@ -165,21 +165,25 @@ func (c *client) masters() (hosts string) {
 
 // Each master counts and scans by its own region's list, so a list that mixed regions would not add up.
 func TestAStoppingNodeListsOneRegion(t *testing.T) {
-	for regions, want := range map[string]string{"xyzx": "ad", "xyzw": "bb"} {
+	for _, story := range []struct{ regions, second, masters, reply string }{
+		{"xyzx", "c b d", "bb", "-MOVED..."},
+		{"xyzw", "c b d", "bb", "-MOVED..."},
+		{"xyzw", "d", "aa", "$-1"}, // No region is whole, so it stands in, and must not send its clients round.
+	} {
 		simulate(t, func(t *testing.T, c *cluster) {
 			c.chains[0].setMembers("b", "c")
-			c.chains[1].setMembers("c", "b", "d")
-			c.inRegions(regions)
+			c.chains[1].setMembers(strings.Fields(story.second)...)
+			c.inRegions(story.regions)
 			client := c.connect("a")
 			if got := client.masters(); got[0] != 'a' {
-				t.Errorf("in the regions %s it lists %s, and does not stand in", regions, got)
+				t.Errorf("%v: it lists %s, and does not stand in", story, got)
 			}
 			c.nodes["a"].server.commands.Draining.Store(true)
 			for range 2 { // with the list that it has made already, and then with a new map
-				if got := client.masters(); got != want {
-					t.Errorf("in the regions %s it lists %s, and not %s", regions, got, want)
+				if got := client.send("GET b").want(story.reply).masters(); got != story.masters {
+					t.Errorf("%v: it lists %s", story, got)
 				}
-				c.inRegions(regions)
+				c.inRegions(story.regions)
 			}
 		})
 	}

@@ -7,4 +7,4 @@ Scripts: `check_stopping_node_doubles_dbsize`, `check_stopping_node_replica_scan
 - **Cause.** That node listed other regions' members, and each of those answers by its own region's list.
 - **Fix.** [A list never mixes regions](../libraries.md#tours).
 - **Test.** `TestAStoppingNodeListsOneRegion` and `TestAReplicaScansTheChainsForWhichItsMasterStandsIn` in `internal/server`.
-- **Cost.** While a region has another member, the stopping node goes on listing itself for such chains, and answers them with `MOVED`.
+- **Cost.** A client that asks such a node for the map goes on in another region, until it asks a node of its own again.

@@ -8,7 +8,7 @@ import "github.com/tallow-arcade/picket/internal/model/view"
 // ends. So a slot's first MOVED binds the connection for good. Only a node that is stopping can afford that.
 type Moved struct {
 	given map[view.Slot]error
-	// mapless says that the client has sent a command which no map would have led here, so it may not know MOVED.
+	// mapless says that the client has sent a command which no map would have led here. It may not know MOVED, so it gets no new one.
 	mapless bool
 }
 
@@ -40,3 +40,6 @@ func (m *Moved) Check(slot view.Slot, stopping bool, look func() Misrouted) erro
 	m.given[slot] = command.Redirect
 	return command.Redirect
 }
+
+// Slots returns how many slots have been given MOVED.
+func (m *Moved) Slots() int { return len(m.given) }

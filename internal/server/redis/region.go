@@ -31,31 +31,20 @@ func (s *Session) redirect(slot view.Slot) error {
 	return s.node.RedirectTo(master, slot)
 }
 
-// regionToList returns the region whose members a client of the given one is told of. That is the same one, unless this
-// node is stopping and leaves no member there. Its clients then get another region's list.
+// wholeRegion returns a region that has a member of every chain, and the given one if that has or none has.
 //
-// A list never mixes regions, since each node's SCAN and DBSIZE go by the list of its own.
-func (n *Node) regionToList(m *view.Map, region string) string {
-	if region == "" || !n.Draining.Load() {
-		return region
-	}
-	layout := m.Layout()
-	chainsIn := map[string]int{}
+// A stopping node lists that region, since it cannot stand in for long. It must not fill its own region's gaps with
+// members from elsewhere: each node's SCAN and DBSIZE go by the list of its own region.
+func (n *Node) wholeRegion(m *view.Map, preferred string) string {
+	regions := map[string]bool{}
 	for _, node := range m.Nodes {
-		if _, counted := chainsIn[node.Region]; counted || node.Region == "" {
-			continue
-		}
-		chainsIn[node.Region] = 0
-		for _, share := range layout {
-			if m.Front(n.View(share.Chain), node.Region) != "" {
-				chainsIn[node.Region]++
-			}
+		regions[node.Region] = true
+	}
+	delete(regions, "")
+	for _, region := range append([]string{preferred}, slices.Sorted(maps.Keys(regions))...) {
+		if !slices.ContainsFunc(m.Layout(), func(s view.Share) bool { return m.Front(n.View(s.Chain), region) == "" }) {
+			return region
 		}
 	}
-	for _, other := range slices.Sorted(maps.Keys(chainsIn)) {
-		if chainsIn[region] == 0 && chainsIn[other] == len(layout) {
-			return other
-		}
-	}
-	return region
+	return preferred
 }
