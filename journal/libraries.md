@@ -63,13 +63,13 @@ The rule is `lane.Moved`, which has no clock and no counter. Three details have 
 
 Five mutants break the rule, and the simulator catches each within 100 seeds.
 
-**Measured,** in one run each. Five nodes had 20 chains, and three were stopped in turn for three seconds. Each client made about 2,000 rounds of a write and a read.
+**Measured,** in one run before and two after, of which the first is shown. Five nodes had 20 chains, and three were stopped in turn for three seconds. Each client made about 2,000 rounds of a write and a read.
 
 | Rounds that failed | Before | After |
 |---|--:|--:|
 | ioredis, valkey-glide, node-redis, go-redis and rueidis, reading from masters or replicas; redis-py | 0 | 0 |
 | go-redis with no cluster mode, whose own node stops | 10, of which 3 were `MOVED` | 8, none `MOVED` |
-| phpredis, a write and a `MULTI`, 40 players | 517 | 0 |
+| phpredis, a write and a `MULTI`, 40 players | 517 | 0, and 1 in a second run |
 | The same, with a new player each time | 518 | **532** |
 
 **So phpredis is mended only for the slots that it uses during the stop,** and not for a crash. It learns one slot from each `MOVED`, and never fetches a map again.
@@ -133,4 +133,5 @@ A scan's pages [count the keys that it passes over](bugs/tenants_scan_shows_othe
 
 ## Lines
 
-Without tests and the simulator: `WATCH` +25, `MOVED` −38, tours +90, tenants +48.
+Without tests and the simulator, the product grew by 147 lines: 25 for `WATCH`, 48 for tenants, and nearly all the rest for tours.
+The rule for `MOVED` is about 20 lines shorter than the hints were.
