@@ -18,7 +18,8 @@ func TestATenantFollowsItsRedis(t *testing.T) {
 	addTenants(t, c, map[string]string{"t2": "~t2:* +@all -@dangerous"})
 	ctx, source := clustertest.Context(t), startRedis(t, c, 6380)
 	must(t, source.Set(ctx, "wallet", 7, 0).Err())
-	cmd := exec.CommandContext(ctx, clustertest.Binary(t), "import", "--follow", "--quiet-for", "100ms", "--rewrite", "(.*)=t2:$1", "--dir", t.TempDir(),
+	must(t, source.ConfigSet(ctx, "min-replicas-to-write", "99").Err())
+	cmd := exec.CommandContext(ctx, clustertest.Binary(t), "import", "--follow", "--rewrite", "(.*)=t2:$1", "--dir", t.TempDir(),
 		"--from", source.Options().Addr, "--from-password", redisPassword, "--addr", c.NodeAddrs()[0], "--tls-ca", c.Access().CAFile, "--user", "t2")
 	cmd.Env = append(os.Environ(), "PICKET_PASSWORD="+c.Access().Password)
 	out, err := cmd.StdoutPipe()

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"bufio"
 	"os"
 	"os/exec"
 	"strings"
@@ -13,7 +12,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
-func TestAnImportNeedsNoReadsAndAFollowerNoScripts(t *testing.T) {
+func TestAnImportNeedsReadsOnlyToReplaceAndAFollowerNeedsScripts(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{TLS: true, Managers: 1, Settings: view.Settings{Chains: 1, Replicas: 1}})
 	addTenants(t, c, map[string]string{"blind": "%W~* +@all", "plain": "~* +@all -@scripting"})
@@ -29,20 +28,20 @@ func TestAnImportNeedsNoReadsAndAFollowerNoScripts(t *testing.T) {
 	_, err := store.Commit(ctx, client.NewTxn().Do("HSET", "player", "boost", "1").Do("HEXPIRE", "player", "9000", "FIELDS", "1", "boost"))
 	must(t, err)
 	t.Run("scripts", func(t *testing.T) {
-		cmd := importAs("plain", "--follow", "--replace", "--quiet-for", "100ms")
-		out, err := cmd.StdoutPipe()
-		must(t, err)
-		cmd.Stderr = cmd.Stdout
-		must(t, cmd.Start())
-		defer cmd.Wait()
-		defer cmd.Process.Kill()
-		for lines, said := bufio.NewScanner(out), ""; !strings.Contains(said, "safe to switch"); said += lines.Text() + "\n" {
-			if strings.Contains(said, `writing "player": picket: access denied`) || !lines.Scan() {
-				t.Fatal(said)
-			}
+		if out, err := importAs("plain", "--follow", "--replace").CombinedOutput(); err == nil || !strings.Contains(string(out), "must be allowed EVAL") {
+			t.Errorf("%v: %s", err, out)
 		}
-		if boost, err := store.HGet(ctx, "player", "boost"); boost != "2" {
-			t.Errorf("the boost is %q, %v", boost, err)
+	})
+	t.Run("replace", func(t *testing.T) {
+		if out, err := importAs("blind", "--replace").CombinedOutput(); err == nil || !strings.Contains(string(out), "must be allowed to read") {
+			t.Errorf("%v: %s", err, out)
+		}
+	})
+	t.Run("dropped flags", func(t *testing.T) {
+		for _, flag := range []string{"--quiet-for=3s", "--unused-replica=unseen", "--other-writers"} {
+			if out, err := importAs("plain", "--follow", flag).CombinedOutput(); err == nil || !strings.Contains(string(out), "min-replicas-to-write") {
+				t.Errorf("%s: %v: %s", flag, err, out)
+			}
 		}
 	})
 	t.Run("reads", func(t *testing.T) {
@@ -50,4 +49,7 @@ func TestAnImportNeedsNoReadsAndAFollowerNoScripts(t *testing.T) {
 			t.Errorf("%v: %s", err, out)
 		}
 	})
+	if boost, err := store.HGet(ctx, "player", "boost"); boost != "1" {
+		t.Errorf("the boost is %q, %v", boost, err)
+	}
 }

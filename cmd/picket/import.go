@@ -29,16 +29,19 @@ type importCommand struct {
 	clientFlags
 	// Follow spares the shop a stop for the whole copy. It is off since it never ends by itself, deletes keys, and copies
 	// more slowly (journal/following-redis.md). Turn it on unless the source's writers can be stopped for the whole import.
-	Follow       bool          `env:"PICKET_IMPORT_FOLLOW" help:"Keep up with a Redis that is being written to, deletions included, until interrupted. Show the lag, and say when it is safe to switch."`
-	QuietFor     time.Duration `default:"3s" help:"With --follow, how long the source must have had no write before that is said."`
-	Unused       []string      `name:"unused-replica" placeholder:"HOST:PORT" help:"With --follow, a replica that has left the source, and that you know no client writes to."`
-	Rewrite      []string      `sep:"none" placeholder:"REGEXP=NAME" help:"Rename the keys whose whole name matches, as in 'wallet:([0-9]+)={p:$$1}:wallet'. Give it once for each rule; the first that matches applies."`
-	Dir          string        `env:"PICKET_IMPORT_DIR" type:"path" default:"picket-import" help:"Where to keep the progress, and the list of keys that were left out."`
-	Replace      bool          `help:"Overwrite the keys that Picket has already, in place of leaving them alone."`
-	SameSource   string        `placeholder:"ID" help:"Take the source for the one that --dir is of, though the import cannot prove that. Its refusal gives the ID. With --follow, Picket then loses what the source has lost."`
-	OtherWriters bool          `help:"The source goes on taking writes to what is not imported, such as another database, so do not go by its count of writes."`
-	Parallel     int           `default:"4096" help:"Keys to copy at a time."`
+	Follow       bool     `env:"PICKET_IMPORT_FOLLOW" help:"Keep up with a Redis that is being written to, deletions included, until interrupted. Show the lag, and say that it is safe to switch once Redis refuses writes."`
+	Rewrite      []string `sep:"none" placeholder:"REGEXP=NAME" help:"Rename the keys whose whole name matches, as in 'wallet:([0-9]+)={p:$$1}:wallet'. Give it once for each rule; the first that matches applies."`
+	Dir          string   `env:"PICKET_IMPORT_DIR" type:"path" default:"picket-import" help:"Where to keep the progress, and the list of keys that were left out."`
+	Replace      bool     `help:"Overwrite the keys that Picket has already, in place of leaving them alone. They are first saved in --dir."`
+	SameSource   string   `placeholder:"ID" help:"Agree to what an earlier run's refusal has listed, which gives the ID. With --follow, Picket then loses what the source has lost, once that is saved in --dir."`
+	OtherWriters bool     `help:"Without --follow: the source goes on taking writes to what is not imported, such as another database, so do not go by its count of writes."`
+	Parallel     int      `default:"4096" help:"Keys to copy at a time."`
+	// These are dropped, and only say what to do now.
+	QuietFor string   `hidden:""`
+	Unused   []string `hidden:"" name:"unused-replica"`
 }
+
+const howToFence = "run `CONFIG SET min-replicas-to-write 99` on each master, through the address that your clients use"
 
 func (c *importCommand) Help() string {
 	return "It copies strings, hashes, sets, sorted sets and streams, with their deadlines, and changes nothing in Redis. Without --follow, " +
@@ -47,6 +50,10 @@ func (c *importCommand) Help() string {
 }
 
 func (c *importCommand) Run(ctx context.Context) (err error) {
+	if c.QuietFor != "" || len(c.Unused) > 0 || c.Follow && c.OtherWriters {
+		return errors.New("--follow no longer takes --quiet-for, --unused-replica or --other-writers: it says `safe to switch` once Redis refuses writes. " +
+			"To cut over, " + howToFence)
+	}
 	o := importer.Options{TargetName: strings.Join(c.Addr, ","), Dir: c.Dir, Replace: c.Replace, Parallel: max(c.Parallel, 1),
 		SameSource: c.SameSource, OtherWriters: c.OtherWriters, Notice: func(text string) { fmt.Println(text) }}
 	if o.Rewrite, err = importer.ParseRules(c.Rewrite); err != nil {
@@ -61,6 +68,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	defer func() { err = importer.WithEscapeHint(c.From, err) }()
 	access, err := c.options()
 	if err != nil {
 		return err
@@ -134,25 +142,23 @@ func (c *importCommand) source() (rueidis.ClientOption, error) {
 }
 
 func (c *importCommand) follow(ctx context.Context, o importer.Options) error {
-	if c.QuietFor <= 0 {
-		return errors.New("--quiet-for must be more than 0")
-	}
+	fmt.Printf("When you are ready to cut over, %s.\n", howToFence)
 	last, err := importer.Follow(ctx, importer.FollowOptions{
-		Options:        o,
-		Quiet:          c.QuietFor,
-		UnusedReplicas: c.Unused,
-		Report:         func(s importer.Status) { fmt.Println(time.Now().Format(time.TimeOnly), s) },
+		Options: o,
+		Report:  func(s importer.Status) { fmt.Println(time.Now().Format(time.TimeOnly), s) },
 	})
 	switch {
-	case err != nil:
+	case errors.As(err, new(importer.Refusal)):
 		return err
+	case err != nil:
+		return fmt.Errorf("%w. This run has ended, so do not switch. Once the source is settled, run the same command again", err)
 	case last.State == importer.Safe:
 		fmt.Println("Stopped. Picket has all that the source has.")
 		return nil
-	case len(last.Doubted) > 0:
-		return fmt.Errorf("do not switch: %v", last)
 	case last.State == importer.Incomplete:
 		return cmp.Or(showLeftOut(last.List), error(exitLeftOut))
+	case last.Unfenced != "":
+		return fmt.Errorf("do not switch: %s; run the same command again to carry on", last.Unfenced)
 	}
 	return errors.New("stopped while Picket may lack some of the source's writes, so do not switch; run the same command again to carry on")
 }

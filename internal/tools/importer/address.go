@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net"
 	"net/url"
 	"regexp"
@@ -22,9 +23,10 @@ var (
 	oneHost    = regexp.MustCompile(`^([\w.-]*|\[[^\]]+\])(:\d+)?$`)
 )
 
+const escape = "in a user or password, write % as %25, / as %2F, ? as %3F, # as %23, a space as %20, and other signs likewise; or use --from-password"
+
 // ParseAddress reads HOST:PORT or a URL. Its errors quote none of that, since any part may be a password in the wrong place.
 func ParseAddress(address string) (none rueidis.ClientOption, _ error) {
-	const escape = "in a user or password, write % as %25, / as %2F, ? as %3F, # as %23, a space as %20, and other signs likewise; or use --from-password"
 	if !strings.Contains(address, "://") {
 		address = "redis://" + address
 	}
@@ -58,6 +60,15 @@ func ParseAddress(address string) (none rueidis.ClientOption, _ error) {
 		source.DialCtxFn = dial.Server
 	}
 	return source, nil
+}
+
+// WithEscapeHint explains a refused password that has a % in its URL, where it may have been taken for an escape.
+func WithEscapeHint(address string, err error) error {
+	login := address[:max(strings.LastIndexByte(address, '@'), 0)]
+	if err == nil || !strings.Contains(login, "%") || !strings.Contains(err.Error(), "reaching the source: WRONGPASS") {
+		return err
+	}
+	return fmt.Errorf("%w. A %% in --from starts an escape: %s", err, escape)
 }
 
 // reaching returns the options for a server that the first one has named. A cluster mostly gives IP addresses, and certificates

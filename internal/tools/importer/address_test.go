@@ -58,3 +58,17 @@ func TestACertificateMustHaveOneOfAServersNames(t *testing.T) {
 		}
 	}
 }
+
+func TestAPasswordWithAPercentSignGetsAHint(t *testing.T) {
+	s := newSides(t, "--requirepass", "hunter%41")
+	for password, hinted := range map[string]bool{"hunter%41": true, "hunter": false} {
+		address := "redis://:" + password + "@" + s.redis.Options().Addr
+		var err error
+		s.Source, err = ParseAddress(address)
+		must(t, err)
+		_, err = Run(t.Context(), s.Options)
+		if text := WithEscapeHint(address, err).Error(); strings.Contains(text, "%25") != hinted || strings.Contains(text, "hunter") {
+			t.Errorf("%s gives %s", password, text)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,8 +50,9 @@ type progress struct {
 }
 
 type sourceRead struct {
-	sighting
-	Keys int64 `json:"keys"`
+	// ID is the source's. Earlier releases wrote none.
+	ID   string `json:"id,omitempty"`
+	Keys int64  `json:"keys"`
 }
 
 // partial is a large key of which the target may have a part.
@@ -153,37 +153,6 @@ func (c *checkpoint) save() error {
 		return err
 	}
 	return durable.ReplaceFile(c.path, data)
-}
-
-// noteLoss records that no source continues the one that is being read.
-func (c *checkpoint) noteLoss() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.Read.Lineage.noteLoss()
-	return c.save()
-}
-
-// noteLossInFile is noteLoss for a run that gives up before it has begun. It leaves the stored progress as it is, whatever job was loaded.
-func (c *checkpoint) noteLossInFile(isLostSince func(sighting) bool) error {
-	stored := &checkpoint{path: c.path}
-	data, err := os.ReadFile(c.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err = cmp.Or(err, json.Unmarshal(data, &stored.progress)); err != nil || stored.Read == nil || !isLostSince(stored.Read.sighting) {
-		return err
-	}
-	return stored.noteLoss()
-}
-
-func always(sighting) bool { return true }
-
-func noteLossIn(dir string, isLostSince func(sighting) bool) error {
-	c, err := lockCheckpoint(dir)
-	if err != nil {
-		return err
-	}
-	defer c.close()
-	return c.noteLossInFile(isLostSince)
 }
 
 func (c *checkpoint) cursor(addr string) (cursor uint64, done bool) {

@@ -85,7 +85,6 @@ type difference struct {
 	held, wanted *contents
 	anew         bool // The held key is deleted first.
 	put, surplus []string
-	scriptless   bool // Picket runs no script for this user.
 }
 
 func differenceOf(key string, held, wanted *contents) *difference {

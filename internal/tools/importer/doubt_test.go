@@ -2,11 +2,8 @@ package importer
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/redis/go-redis/v9"
 )
 
 func TestADeletionJustBeforeADeadlineIsNotUndone(t *testing.T) {
@@ -27,12 +24,6 @@ func (s *sides) writeAndDie(keys ...*contents) {
 	must(s, err)
 	l, err := openLedger(s.Dir+"/ledger", fmt.Sprintln(j.Cluster, 0, ""))
 	must(s, err)
-	o, err := loadOrigin(s.Dir+"/source.json", s.Source)
-	must(s, err)
-	src, err := o.open(s.Context())
-	must(s, err)
-	defer src.close()
-	must(s, o.accept(s.Context(), src))
 	m := mirror{Options: &s.Options, ledger: l, touches: &touches{own: map[string]bool{}}}
 	for _, c := range keys {
 		must(s, m.write(s.Context(), &chore{name: c.key, from: []string{c.key}}, differenceOf(c.key, nil, c)))
@@ -66,64 +57,6 @@ func TestWhatHasRunOutInPicketIsBroughtAgain(t *testing.T) {
 	}
 	s.writeAndDie(&contents{key: "session", deadline: 5}, hashOf("emptied", map[string]member{"old": old}), hashOf("large", large))
 	s.run(s.redis, "SET session 1", "HSET emptied a 1", "HSET large a 1")
-	s.follow().reach(Safe)
-	s.expectInPicket(s.dump(s.redis))
-}
-
-func TestTrafficHidesNoResetOfTheStatistics(t *testing.T) {
-	s := newSides(t)
-	s.run(s.redis, "SET wallet 1")
-	// A report holds the follower up, so its next look comes after all of this.
-	var swapped bool
-	s.reported = func(status Status) {
-		if status.State != Safe || swapped {
-			return
-		}
-		swapped = true
-		s.run(s.redis, "SWAPDB 0 1", "CONFIG RESETSTAT")
-		s.repeat(s.redis, 20_000, "'PING'")
-		for range 300 {
-			r := redis.NewClient(&redis.Options{Addr: s.redis.Options().Addr})
-			s.run(r, "PING")
-			r.Close()
-		}
-	}
-	f := s.follow()
-	f.reach(Safe)
-	f.reach(Safe)
-	s.expectInPicket(nil)
-}
-
-func TestAReplicaThatMayHaveBeenPromotedEndsTheSafety(t *testing.T) {
-	for _, seen := range []bool{true, false} {
-		t.Run(fmt.Sprint("seen ", seen), func(t *testing.T) {
-			s := newSides(t, "--repl-diskless-sync-delay", "0")
-			s.run(s.redis, "SET wallet 1")
-			look := func(state State) Status {
-				f := s.follow()
-				defer f.stop()
-				return f.reach(state)
-			}
-			look(Safe)
-			replica, name := s.startRedis("6381", "--replicaof", s.host, "6380"), "unseen"
-			s.await(func() bool { return replica.Exists(t.Context(), "wallet").Val() == 1 })
-			if seen {
-				look(Safe)
-				name = replica.Options().Addr
-			}
-			s.run(replica, "REPLICAOF NO ONE", "SET wallet 2", "CONFIG SET port 6382")
-			if status := look(Incomplete).String(); !strings.Contains(status, "--unused-replica "+name) || strings.Contains(status, "safe") {
-				t.Error(status)
-			}
-			s.unusedReplicas = []string{name}
-			look(Safe)
-		})
-	}
-}
-
-func TestASourceNeedsNoLolwut(t *testing.T) {
-	s := newSides(t, "--rename-command", "LOLWUT", "")
-	s.run(s.redis, "SET wallet 1")
 	s.follow().reach(Safe)
 	s.expectInPicket(s.dump(s.redis))
 }

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/redis/rueidis"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
@@ -18,10 +21,6 @@ import (
 // FollowOptions say what to keep up with.
 type FollowOptions struct {
 	Options
-	// Quiet is how long the source must have had no write, for it to be safe to switch.
-	Quiet time.Duration
-	// UnusedReplicas have left the source, and take no client's writes.
-	UnusedReplicas []string
 	// Report is called about once a second, and whenever the state changes.
 	Report func(Status)
 }
@@ -29,36 +28,36 @@ type FollowOptions struct {
 const (
 	// roundPause lets changes gather, so that a busy key is copied once for many of them.
 	roundPause = 20 * time.Millisecond
-	// quietPause is for a quiet source, where each round asks every chain of Picket.
+	// quietPause is for a fenced source, where each round asks every chain of Picket.
 	quietPause = 200 * time.Millisecond
 	retryPause = 500 * time.Millisecond
-	// confirmEvery keeps the record of the source and its replicas fresh amid a long pass.
+	// confirmEvery is how often a long pass looks at the whole source.
 	confirmEvery = 5 * time.Second
-	// lastLook is how long a follower that is told to stop may take to find out how things stand, beyond Quiet.
-	lastLook = 5 * time.Second
+	// lastLook is how long a follower that is told to stop may take to find out how things stand.
+	lastLook = 8 * time.Second
 )
 
 // follower works in rounds. Each takes the names of the keys that have changed, adds some more from the pass
 // over all keys if that has not ended, and has the mirror compare them. No key is thus ever in two hands.
 type follower struct {
 	FollowOptions
-	origin       *origin
+	source       *source
+	changes      *watch
+	fence        *fence
 	ledger       *ledger
 	saved        *checkpoint // only for its lock and its list
 	board        *statusBoard
 	picket       *picketReader
 	cluster      string // the Picket that the ledger is of
 	noteStranger func()
-
-	stop      <-chan struct{}
-	stoppedAt time.Time
-	hasBegun  bool
+	stop         <-chan struct{}
 }
 
 // Follow copies every key, and then every change, until ctx ends. It returns how things stood just after that.
-// Once it has begun, it rides out any trouble on either side.
+// It rides out trouble in Picket, but any change of the source ends it.
 func Follow(ctx context.Context, o FollowOptions) (_ Status, err error) {
 	o.setDefaults()
+	defer o.replaced.close()
 	j, err := o.job(ctx)
 	if err != nil {
 		return Status{}, err
@@ -72,10 +71,6 @@ func Follow(ctx context.Context, o FollowOptions) (_ Status, err error) {
 		return Status{}, err
 	}
 	defer f.saved.close()
-	if f.origin, err = loadOrigin(filepath.Join(o.Dir, "source.json"), o.Source); err != nil {
-		return Status{}, err
-	}
-	f.origin.unused = o.UnusedReplicas
 	if f.ledger, err = openLedger(filepath.Join(o.Dir, "ledger"), fmt.Sprintln(j.Cluster, o.Source.SelectDB, j.Rewrite)); err != nil {
 		return Status{}, err
 	}
@@ -84,34 +79,80 @@ func Follow(ctx context.Context, o FollowOptions) (_ Status, err error) {
 
 	working, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(o.Quiet+lastLook, giveUp) })()
-	err = f.keepFollowing(working)
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastLook, giveUp) })()
+	if err = f.run(working); err != nil {
+		f.board.update(func(s *Status) { s.State = min(s.State, Following) })
+	}
+	if working.Err() != nil { // Its last look has taken too long.
+		err = nil
+	}
 	return f.board.close(), cmp.Or(err, f.ledger.writeList(f.saved.list))
 }
 
-func (f *follower) keepFollowing(ctx context.Context) error {
+func (f *follower) run(ctx context.Context) (err error) {
 	defer f.picket.close()
+	if f.source, err = openMarked(ctx, f.Source); err != nil {
+		return f.unreachable(err)
+	}
+	defer f.source.close()
+	f.fence = newFence(f.source)
+	// The watch comes before any comparison, so that whatever is read too early is heard of.
+	if f.changes, err = startWatch(ctx, f.source); err != nil {
+		return err
+	}
+	defer f.changes.close()
+	if err := f.askConsent(ctx); err != nil {
+		return err
+	} else if err := f.checkNames(ctx, f.source); err != nil {
+		return err
+	} else if err := f.ledger.beginRun(); err != nil {
+		return err
+	}
+	f.warnOfFunctions(ctx, f.source)
+	if others := f.source.otherDatabases; len(others) > 0 {
+		f.Notice(fmt.Sprintf("Redis also has keys in %s, which are not followed.", strings.Join(others, ", ")))
+	}
 	for {
 		err := f.followOnce(ctx)
-		if err == nil {
-			return nil
-		}
-		if ctx.Err() != nil { // Its last look has taken too long.
-			f.board.update(func(s *Status) { s.State = min(s.State, Following) })
-			return nil
-		}
-		wasListening := f.board.status().State != Unheard
-		f.board.update(func(s *Status) { s.State, s.Trouble = Unheard, err })
-		if isFinal(err) || !f.hasBegun {
+		if !errors.Is(err, errTooMany) && !errors.Is(err, errFeedMissed) || f.isStopping() {
 			return err
-		} else if f.isStopping() {
-			return nil
-		} else if wasListening {
-			f.Notice(fmt.Sprintf("Changes may have been missed: %v. Every key will be compared again, deletions included.", err))
 		}
+		f.board.update(func(s *Status) { s.State = Comparing })
+		f.Notice(fmt.Sprintf("Changes may have been missed: %v. Every key will be compared again.", err))
 		wait.Sleep(ctx, retryPause)
 	}
 }
+
+// openMarked opens a source that can be followed, with a mark in each master's standing.
+func openMarked(ctx context.Context, options rueidis.ClientOption) (*source, error) {
+	src, err := openSource(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	defer src.close()
+	for _, s := range src.shards {
+		switch {
+		case s.isPicket:
+			return nil, refuse("--follow reads Redis and Valkey; to move a Picket, use `picket archive` and `picket restore`, which also bring its request IDs")
+		case src.master != "":
+			return nil, refuse("it is a replica of %s; give --from the address that your clients write to", src.master)
+		case !s.tellsDeadlines:
+			return nil, refuse("--follow needs Redis 7.0, since scripts write past min-replicas-to-write before that; " +
+				"upgrade it, or stop its writers and leave out --follow")
+		}
+		if err := s.mark(ctx); err != nil {
+			return nil, err
+		}
+	}
+	marked, err := openSource(ctx, options)
+	if err == nil && !slices.EqualFunc(src.shards, marked.shards, func(a, b *shard) bool { return a.runID == b.runID && marked.master == "" }) {
+		marked.close()
+		return nil, errSourceChanged
+	}
+	return marked, err
+}
+
+var errFeedMissed = errors.New("reading Picket's feed")
 
 // isFinal reports whether waiting cannot help.
 func isFinal(err error) bool {
@@ -121,9 +162,6 @@ func isFinal(err error) bool {
 func (f *follower) isStopping() bool {
 	select {
 	case <-f.stop:
-		if f.stoppedAt.IsZero() {
-			f.stoppedAt = time.Now()
-		}
 		return true
 	default:
 		return false
@@ -132,43 +170,9 @@ func (f *follower) isStopping() bool {
 
 // followOnce goes on for as long as it surely hears of every change. It returns nil if it was told to stop.
 func (f *follower) followOnce(ctx context.Context) error {
-	src, err := f.origin.open(ctx)
-	if err != nil {
-		return f.unreachable(err)
-	}
-	defer src.close()
-	if err := f.prove(ctx, src); err != nil {
-		return err
-	}
-	if err := f.origin.accept(ctx, src); err != nil {
-		return err
-	}
-	if !f.hasBegun {
-		if err := f.checkNames(ctx, src); err != nil {
-			return err
-		}
-		f.warnOfFunctions(ctx, src)
-		if len(src.otherDatabases) > 0 {
-			f.Notice(fmt.Sprintf("Redis also has keys in %s, which are not followed. If their writers will not stop, give --other-writers.",
-				strings.Join(src.otherDatabases, ", ")))
-		}
-	}
-	// The watch comes before the pass, so that whatever the pass reads too early is heard of.
-	changes, err := startWatch(ctx, src)
-	if err != nil {
-		return err
-	}
-	defer changes.close()
-	if err := f.origin.putSeals(ctx, src); err != nil {
-		return err
-	}
-	writes, err := src.countWrites(ctx)
-	if err != nil {
-		return err
-	}
-	f.hasBegun = true
-	s := &stint{follower: f, changes: changes, pass: newPass(src, f.ledger), chores: chores{}, firstWrites: writes, writes: writes, lastWrite: time.Now()}
-	s.mirror = &mirror{Options: &f.Options, room: newRoom(f.Parallel), ledger: f.ledger, origin: f.origin, source: src, pass: s.pass.id, noteStranger: f.noteStranger}
+	src := f.source
+	s := &stint{follower: f, pass: newPass(src, f.ledger), chores: chores{}}
+	s.mirror = &mirror{Options: &f.Options, room: newRoom(f.Parallel), ledger: f.ledger, source: src, pass: s.pass.id, noteStranger: f.noteStranger}
 	f.board.update(func(s *Status) { s.State, s.Compared, s.Total = Comparing, 0, src.keys })
 	defer func() {
 		if s.mirror.touches != nil {
@@ -185,19 +189,14 @@ func (f *follower) followOnce(ctx context.Context) error {
 // stint is a time in which the follower hears of every change.
 type stint struct {
 	*follower
-	changes *watch
-	pass    *pass
-	mirror  *mirror
-	chores  chores
+	pass   *pass
+	mirror *mirror
+	chores chores
 	// feedMissed is why changes in Picket may have been missed.
 	feedMissed error
 	// drained is how far the feed's changes have become chores.
-	drained []client.Cursor
-	// These are the source's first and last counts of its writes.
-	firstWrites, writes int64
-	// lastWrite is no earlier than the last write that has been heard of.
-	lastWrite                                               time.Time
-	lastVerdict, lastIdentified, lastCounted, lastConfirmed time.Time
+	drained                                    []client.Cursor
+	lastVerdict, lastIdentified, lastConfirmed time.Time
 	// through is when the last round began that left nothing undone. lag is the oldest that has been since the last verdict.
 	through time.Time
 	lag     time.Duration
@@ -206,13 +205,17 @@ type stint struct {
 func (s *stint) round(ctx context.Context) (over bool, _ error) {
 	stopping := s.isStopping()
 	began := time.Now()
+	// The fence comes before the names of the changed keys, so that those include the last write that Redis took.
+	unfenced, err := s.fence.gap(ctx)
+	if err != nil {
+		return false, err
+	}
 	changed, err := s.changes.take(ctx)
 	if err != nil {
 		return false, err
 	}
-	heard := time.Now()
 	for key := range changed {
-		s.chores.add(s.Rewrite, key, true)
+		s.chores.add(s.Rewrite, key)
 	}
 	if s.board.status().State != Stalled {
 		keys, err := s.pass.next(ctx, 4*s.Parallel)
@@ -220,16 +223,13 @@ func (s *stint) round(ctx context.Context) (over bool, _ error) {
 			return false, err
 		}
 		for _, key := range keys {
-			s.chores.add(s.Rewrite, key, false)
+			s.chores.add(s.Rewrite, key)
 		}
 	} else if len(s.chores) > maxChangedBytes/(4*nameOverhead) {
 		return false, errTooMany
 	}
 
-	err = s.doChores(ctx, s.pass.isOver() && began.Sub(s.lastWrite) >= s.Quiet)
-	if s.mirror.sawWrite.Swap(false) {
-		s.lastWrite = heard
-	}
+	err = s.doChores(ctx, s.pass.isOver() && unfenced == "")
 	if isFinal(err) || errors.As(err, new(sourceError)) {
 		return false, err
 	} else if err != nil {
@@ -237,9 +237,6 @@ func (s *stint) round(ctx context.Context) (over bool, _ error) {
 		s.board.update(func(s *Status) { s.State, s.Trouble = Stalled, err })
 		wait.Sleep(ctx, retryPause)
 		return false, ctx.Err()
-	}
-	if err := s.countWrites(ctx, began); err != nil {
-		return false, err
 	}
 	if !s.pass.isOver() {
 		s.board.update(func(status *Status) { status.State, status.Compared = Comparing, s.pass.scanned })
@@ -249,11 +246,11 @@ func (s *stint) round(ctx context.Context) (over bool, _ error) {
 		return stopping, err
 	}
 	if s.feedMissed != nil { // The pass has ended first, or its own writes could keep outrunning a short feed.
-		return false, fmt.Errorf("reading Picket's feed: %w", s.feedMissed)
+		return false, fmt.Errorf("%w: %w", errFeedMissed, s.feedMissed)
 	}
 	if len(s.chores) == 0 {
-		over = stopping && (began.Sub(s.lastWrite) >= s.Quiet || began.Sub(s.stoppedAt) >= s.Quiet+time.Second)
-		if err := s.judge(ctx, began, over); err != nil {
+		over = stopping
+		if err := s.judge(ctx, began, unfenced, over); err != nil {
 			return false, err
 		}
 	}
@@ -265,58 +262,53 @@ func (s *stint) round(ctx context.Context) (over bool, _ error) {
 	return over, nil
 }
 
-// countWrites asks the source before any round is taken for quiet, and otherwise now and then.
-func (s *stint) countWrites(ctx context.Context, began time.Time) error {
-	if began.Sub(s.lastWrite) < s.Quiet && time.Since(s.lastCounted) < quietPause {
-		return nil
-	}
-	writes, err := s.mirror.source.countWrites(ctx)
+// confirm fails unless the user's address still leads to the same masters, as they stood, and no replica has taken over.
+func (s *stint) confirm(ctx context.Context) error {
+	s.lastConfirmed = time.Now()
+	addr := s.source.shards[0].addr // Outside a cluster this is the user's. In one, the node that the user gave may be gone.
+	now, err := openSourceAt(ctx, s.Source, addr, s.source.nodes[addr])
 	if err != nil {
 		return err
 	}
-	s.lastCounted = time.Now()
-	if writes != s.writes && !s.OtherWriters {
-		s.writes, s.lastWrite = writes, s.lastCounted
+	now.close()
+	if now.layout != s.source.layout {
+		return errSourceChanged
 	}
-	if writes != s.firstWrites && s.mirror.sawChange.Load() {
-		delete(s.origin.last.Replicas, earlierReplica)
-	}
-	return nil
-}
-
-func (s *stint) confirm(ctx context.Context) error {
-	s.lastConfirmed = time.Now()
-	return s.origin.confirm(ctx, s.mirror.source)
+	return s.fence.checkReplicas(ctx, s.Source)
 }
 
 // judge follows a round that has left nothing undone. Picket then has every write from before the round began,
 // provided that the masters which were listened to are still the source's.
-func (s *stint) judge(ctx context.Context, began time.Time, last bool) error {
-	s.mirror.hasMetAll = true
+func (s *stint) judge(ctx context.Context, began time.Time, unfenced string, last bool) (err error) {
 	s.lag, s.through = max(s.lag, time.Since(cmp.Or(s.through, began))), began
-	if s.verdict(began) == s.board.status().State && !last && time.Since(s.lastVerdict) < reportEvery {
+	if s.verdict(unfenced) == s.board.status().State && !last && time.Since(s.lastVerdict) < reportEvery {
 		return nil
 	}
 	if err := s.confirm(ctx); err != nil {
 		return err
+	}
+	if unfenced == "" { // The round may have been long.
+		if unfenced, err = s.fence.gap(ctx); err != nil {
+			return err
+		}
 	}
 	if err := cmp.Or(s.ledger.setFeedGap(false), s.ledger.setCursors(s.drained), s.ledger.sync(), s.ledger.writeList(s.saved.list)); err != nil {
 		return Refusal{err}
 	}
 	s.lastVerdict = time.Now()
 	s.board.publish(func(status *Status) {
-		status.State, status.Through, status.Lag, status.LeftOut = s.verdict(began), began, s.lag, s.ledger.leftOut.Load()
-		status.QuietFor, status.Doubted = began.Sub(s.lastWrite), s.origin.last.doubted
+		status.State, status.Through, status.Lag, status.LeftOut = s.verdict(unfenced), began, s.lag, s.ledger.leftOut.Load()
+		status.Unfenced = unfenced
 	})
 	s.lag = 0
 	return nil
 }
 
-func (s *stint) verdict(began time.Time) State {
+func (s *stint) verdict(unfenced string) State {
 	switch {
-	case began.Sub(s.lastWrite) < s.Quiet:
+	case unfenced != "":
 		return Following
-	case s.ledger.leftOut.Load() > 0 || len(s.origin.last.doubted) > 0:
+	case s.ledger.leftOut.Load() > 0:
 		return Incomplete
 	}
 	return Safe

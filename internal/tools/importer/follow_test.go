@@ -84,15 +84,18 @@ type following struct {
 func (s *sides) follow() *following {
 	f := &following{sides: s}
 	f.status.Store(new(Status))
-	o := FollowOptions{Options: s.Options,
-		Quiet: 100 * time.Millisecond, Report: func(status Status) { s.reported(status); f.status.Store(&status) }}
-	o.UnusedReplicas = s.unusedReplicas
+	o := FollowOptions{Options: s.Options, Report: func(status Status) { s.reported(status); f.status.Store(&status) }}
+	agrees := !s.withholdsConsent
 	ctx, cancel := context.WithCancel(s.Context())
 	var running sync.WaitGroup
 	var last Status
 	var err error
 	running.Go(func() {
 		last, err = Follow(ctx, o)
+		if id := offeredID.FindStringSubmatch(fmt.Sprint(err)); id != nil && agrees {
+			o.SameSource = id[1]
+			last, err = Follow(ctx, o)
+		}
 		f.ended.Store(true)
 	})
 	f.stop = func() (Status, error) { cancel(); running.Wait(); return last, err }
@@ -100,8 +103,14 @@ func (s *sides) follow() *following {
 	return f
 }
 
-// reach waits for a verdict from a round that begins after this call.
-func (f *following) reach(state State) Status {
+func (s *sides) setFence(height int) {
+	for _, master := range append([]*redis.Client{s.redis}, s.otherMasters...) {
+		s.run(master, fmt.Sprint("CONFIG SET min-replicas-to-write ", height))
+	}
+}
+
+// verdict waits for one from a round that begins after this call.
+func (f *following) verdict() Status {
 	f.Helper()
 	since, status := time.Now(), new(Status)
 	f.await(func() bool {
@@ -109,13 +118,37 @@ func (f *following) reach(state State) Status {
 			f.Fatal(f.stop())
 		}
 		status = f.status.Load()
-		return status.State >= Incomplete && status.Through.After(since)
+		return status.Through.After(since) && (status.State >= Incomplete || status.State == Following && status.Unfenced != "")
 	})
+	return *status
+}
+
+// reach fences the source for the time of one verdict.
+func (f *following) reach(state State) Status {
+	f.Helper()
+	f.setFence(fenceHeight)
+	defer f.setFence(0)
+	status := f.verdict()
 	if status.State != state {
 		list, _ := os.ReadFile(status.List)
 		f.Fatalf("%v\n%s", status, list)
 	}
-	return *status
+	return status
+}
+
+// expectEnd waits for the run to fail by itself, with Picket as it was.
+func (f *following) expectEnd(want map[string]string) error {
+	f.Helper()
+	f.await(func() bool {
+		ended := f.ended.Load()
+		f.expectInPicket(want)
+		return ended
+	})
+	status, err := f.stop()
+	if err == nil || status.State > Following {
+		f.Fatalf("it ended with %v, and %v", err, status)
+	}
+	return err
 }
 
 func (f *following) expectRefusal(saying string) {
@@ -145,18 +178,24 @@ func scribble(ctx context.Context, r redis.UniversalClient, random *rand.Rand, c
 }
 
 func TestAFollowerCatchesUpAfterEachMishap(t *testing.T) {
-	s := newSides(t, "--rename-command", "CONFIG", "", "--rename-command", "PSYNC", "")
+	s := newSides(t, "--rename-command", "PSYNC", "")
 	random := rand.New(rand.NewPCG(1, 2))
 	write := func() { scribble(t.Context(), s.redis, random, 500) }
 	write()
 	s.run(s.picket, "SET own 1")
 	own := s.dump(s.picket)
 	f := s.follow()
+	again := func(command string) {
+		s.run(s.redis, command)
+		write()
+		f.await(f.ended.Load)
+		f = s.follow()
+	}
 	for _, mishap := range []func(){
 		func() {},
-		func() { s.run(s.redis, "CLIENT KILL TYPE normal") },
-		func() { s.run(s.redis, "SWAPDB 0 1") },
-		func() { s.run(s.redis, "FLUSHALL") },
+		func() { again("CLIENT KILL TYPE normal") },
+		func() { again("SWAPDB 0 1") },
+		func() { again("FLUSHALL") },
 		func() { f.stop(); write(); f = s.follow() },
 	} {
 		write()
@@ -226,24 +265,6 @@ func TestATxnOfAKilledFollowerCannotArriveLate(t *testing.T) {
 	}
 }
 
-func TestAFollowerGoesToTheNewMasterAndToNoStranger(t *testing.T) {
-	s := newSides(t, "--repl-diskless-sync-delay", "0")
-	replica, stranger := s.startRedis("6381", "--replicaof", s.host, "6380"), s.startRedis("6382")
-	s.run(s.redis, "MSET a 1 b 1")
-	s.await(func() bool { return replica.Exists(t.Context(), "b").Val() == 1 })
-	f := s.follow()
-	f.reach(Safe)
-	s.run(replica, "REPLICAOF NO ONE", "DEL a", "SET b 2")
-	s.run(s.redis, "CONFIG SET masterauth wrong", "REPLICAOF "+s.host+" 6381") // So it never gets those writes itself.
-	f.reach(Safe)
-	s.expectInPicket(s.dump(replica))
-
-	f.stop()
-	s.Source.InitAddress = []string{stranger.Options().Addr}
-	s.follow().expectRefusal("would now be deleted")
-	s.expectInPicket(s.dump(replica))
-}
-
 func TestAFollowerDoesNotVouchForAnotherPicket(t *testing.T) {
 	s := newSides(t)
 	first := s.Target
@@ -252,7 +273,7 @@ func TestAFollowerDoesNotVouchForAnotherPicket(t *testing.T) {
 	s.follow().expectRefusal("another Picket cluster")
 }
 
-func TestAFollowerGoesThroughAResharding(t *testing.T) {
+func TestAFollowerGoesOnAfterAReshardingOnlyWithConsent(t *testing.T) {
 	s := newSides(t, "--cluster-enabled", "yes")
 	ctx, receiver := t.Context(), s.startRedis("6381", "--cluster-enabled", "yes")
 	s.run(receiver, "CLUSTER ADDSLOTS 0", "CLUSTER SET-CONFIG-EPOCH 2")
@@ -261,6 +282,7 @@ func TestAFollowerGoesThroughAResharding(t *testing.T) {
 		s.await(func() bool { return strings.Contains(r.ClusterInfo(ctx).Val(), "cluster_state:ok") })
 	}
 	s.run(s.redis, "MSET {ann}a 1 {ann}b 1 {ann}c 1")
+	s.otherMasters = []*redis.Client{receiver}
 	f := s.follow()
 	f.reach(Safe)
 	setSlot := func(how string, other *redis.Client) string {
@@ -270,16 +292,18 @@ func TestAFollowerGoesThroughAResharding(t *testing.T) {
 	s.run(receiver, setSlot("IMPORTING", s.redis))
 	s.run(s.redis, setSlot("MIGRATING", receiver))
 	must(t, s.redis.Do(ctx, "MIGRATE", s.host, 6381, "", 0, 60_000, "KEYS", "{ann}a", "{ann}b", "{ann}c").Err())
-	s.await(func() bool { return errors.Is(f.status.Load().Trouble, errOpenSlot) })
-	s.expectInPicket(before)
+	f.expectEnd(before)
+	if err := s.follow().expectEnd(before); !errors.Is(err, errOpenSlot) {
+		t.Fatalf("amid the move: %v", err)
+	}
 	s.run(receiver, setSlot("NODE", receiver), "DEL {ann}a", "INCR {ann}b")
 	s.run(s.redis, setSlot("NODE", receiver))
-	s.SameSource = f.expectUnproved(before)
+	s.SameSource = s.idIn(s.expectToBeAsked())
 	s.follow().reach(Safe)
 	s.expectInPicket(s.dump(s.redis, receiver))
 }
 
-func TestOnlyAClientsWriteEndsTheQuiet(t *testing.T) {
+func TestWhatRunsOutIsNoLastingDifference(t *testing.T) {
 	text := func(value string, deadline int64) *contents { return &contents{value: value, deadline: deadline} }
 	hash := func(members map[string]member) *contents {
 		return &contents{kind: collectionKinds["hash"], members: members, deadline: noDeadline}

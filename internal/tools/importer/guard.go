@@ -3,10 +3,8 @@ package importer
 import (
 	"context"
 	"errors"
-	"slices"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/command"
@@ -53,72 +51,40 @@ end`
 // dropRetimedFields makes up for REQUIRE, which cannot read a field's deadline. Its steps delete each field whose deadline
 // has changed. The check of the field's value then refuses the TXN, and that undoes the deletion.
 func (d *difference) dropRetimedFields(txn *client.Txn, names []string) {
-	var lasting, timed, pairs []string
+	var lasting, pairs []string
 	for _, name := range names {
 		if m, found := d.held.members[name]; found && m.deadline == noDeadline {
 			lasting = append(lasting, name)
 		} else if found {
-			timed, pairs = append(timed, name), append(pairs, name, strconv.FormatInt(m.deadline, 10))
+			pairs = append(pairs, name, strconv.FormatInt(m.deadline, 10))
 		}
 	}
-	dropIf := func(condition string, fields []string) {
-		if len(fields) > 0 {
-			txn.Do("HPEXPIREAT", d.key, append([]string{"1", condition, "FIELDS", strconv.Itoa(len(fields))}, fields...)...)
-		}
+	if len(lasting) > 0 {
+		txn.Do("HPEXPIREAT", d.key, append([]string{"1", "XX", "FIELDS", strconv.Itoa(len(lasting))}, lasting...)...)
 	}
-	dropIf("XX", lasting)
-	if d.scriptless { // This notices a deadline that has been removed, but not one that has been moved.
-		dropIf("NX", timed)
-	} else if len(timed) > 0 {
+	if len(pairs) > 0 {
 		txn.Eval(dropRetimed, []string{d.key}, pairs...)
 	}
 }
 
-// changesTimedField reports whether its guards need a script.
-func (d *difference) changesTimedField() bool {
-	if d.held == nil || d.held.kind != collectionKinds["hash"] {
-		return false
-	} else if d.anew {
-		return len(d.held.timedFields()) > 0
-	}
-	return slices.ContainsFunc(slices.Concat(d.put, d.surplus), func(name string) bool {
-		m, found := d.held.members[name]
-		return found && m.deadline != noDeadline
-	})
-}
-
-// errRunningOut puts a key off until Picket has dropped the fields that are due. The key then needs no script.
-var errRunningOut = errors.New("a field is running out")
-
-// scriptSupport asks Picket once, at the first key that needs a script.
+// scriptSupport asks Picket once, before the follower's first write. A tenant can be asked only about a key of its own.
 type scriptSupport struct {
-	mu      sync.Mutex
-	known   bool
-	refusal error
+	mu    sync.Mutex
+	known bool
 }
 
-// areRefused fails if they are, unless the user has asked to overwrite what clients write.
-func (s *scriptSupport) areRefused(ctx context.Context, o *Options, d *difference) (bool, error) {
-	if !d.changesTimedField() {
-		return false, nil
-	}
+func (s *scriptSupport) check(ctx context.Context, target *client.Client, key string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.known {
-		err := commit(ctx, o.Target, client.NewTxn().Eval(dropRetimed, []string{d.key}))
-		if err != nil && !errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrInvalid) {
-			return false, err
-		}
-		s.known, s.refusal = true, err
+	if s.known {
+		return nil
 	}
-	if s.refusal != nil && !o.Replace {
-		if soon := time.Now().Add(clockLeeway).UnixMilli(); !differenceOf(d.key, d.held.at(soon), d.wanted.at(soon)).changesTimedField() {
-			return true, errRunningOut
-		}
-		return true, refuse("a field of %.100q that has a deadline must change, and only a script can make sure that no client has moved that deadline; "+
-			"Picket runs none for this import (%v). Let its user run EVAL, after `picket upgrade` if need be, or give --replace", d.key, s.refusal)
+	err := commit(ctx, target, client.NewTxn().Eval(dropRetimed, []string{key}))
+	if errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrInvalid) {
+		return refuse("--follow guards clients' writes with a script, so Picket's user must be allowed EVAL on keys such as %.100q: %w", key, err)
 	}
-	return s.refusal != nil, nil
+	s.known = err == nil
+	return err
 }
 
 // requireAll comes between the check of a key's count of members and its deletion.

@@ -6,8 +6,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/rueidis"
-
-	"github.com/tallow-arcade/picket/client"
 )
 
 func (s *sides) readKey(r *redis.Client, key string) *contents {
@@ -85,55 +83,4 @@ func TestKeysTooLargeForOneGuardStillChangeAndGo(t *testing.T) {
 	s.run(s.redis, "DEL gone", "SET retyped 1", "HSET shrunk 1 a 2 a 3 a 4 a 5 a")
 	f.reach(Safe)
 	s.expectInPicket(s.dump(s.redis))
-}
-
-func TestWithoutScriptsAFieldThatWasMadeToLastIsKept(t *testing.T) {
-	s := newSides(t)
-	for _, raced := range []bool{true, false} {
-		s.run(s.picket, "HSETEX k EX 9000 FIELDS 1 a 1")
-		d := differenceOf("k", s.readKey(s.picket, "k"), nil)
-		if d.scriptless = true; raced {
-			s.run(s.picket, "HPERSIST k FIELDS 1 a")
-		}
-		for txn := range d.txns() {
-			if err := commit(t.Context(), s.Target, txn); raced != (err != nil) || raced != (s.readKey(s.picket, "k") != nil) {
-				t.Errorf("raced %t: got %v", raced, err)
-			}
-		}
-	}
-}
-
-func TestWithoutScriptsAFieldWithADeadlineChangesOnlyWithReplace(t *testing.T) {
-	s := newSides(t)
-	scripts := scriptSupport{known: true, refusal: client.ErrDenied}
-	s.run(s.picket, "HSET k coins 1 horse 1", "HEXPIRE k 9000 FIELDS 1 horse")
-	held := s.readKey(s.picket, "k")
-	changed := func(field string) *difference {
-		wanted := s.readKey(s.picket, "k")
-		wanted.members[field] = member{value: "2", deadline: noDeadline}
-		return differenceOf("k", held, wanted)
-	}
-	if _, err := scripts.areRefused(t.Context(), &s.Options, changed("coins")); err != nil {
-		t.Errorf("a lasting field: %v", err)
-	}
-	for _, d := range []*difference{changed("horse"), differenceOf("k", held, nil)} {
-		for _, s.Replace = range []bool{false, true} {
-			if _, err := scripts.areRefused(t.Context(), &s.Options, d); isFinal(err) == s.Replace || s.Replace && err != nil {
-				t.Errorf("with --replace=%t: got %v", s.Replace, err)
-			}
-		}
-	}
-}
-
-func TestWithoutScriptsAFieldThatRunsOutIsWaitedFor(t *testing.T) {
-	scripts := scriptSupport{known: true, refusal: client.ErrDenied}
-	coins, due := member{value: "1", deadline: noDeadline}, member{value: "1", deadline: 1}
-	for _, d := range []*difference{
-		differenceOf("k", hashOf("k", map[string]member{"coins": coins, "boost": due}), hashOf("k", map[string]member{"coins": coins})),
-		differenceOf("k", hashOf("k", map[string]member{"boost": due}), nil),
-	} {
-		if _, err := scripts.areRefused(t.Context(), new(Options), d); err == nil || isFinal(err) {
-			t.Errorf("got %v", err)
-		}
-	}
 }

@@ -3,7 +3,6 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +31,7 @@ type Options struct {
 	Dir string
 	// Replace overwrites the keys that the target has already.
 	Replace bool
-	// SameSource is the ID of a source that the user vouches for, as the one that Dir is of.
+	// SameSource is the ID from a refusal, by which the user says that the source's data is right.
 	SameSource string
 	// OtherWriters says that the source goes on taking writes to what is not imported.
 	OtherWriters bool
@@ -46,6 +45,7 @@ type Options struct {
 	Notice func(string)
 
 	groupsNoticed *sync.Once
+	replaced      *replaced
 }
 
 const noRequestIDs = "Request IDs do not come along from another Picket, so an order that is sent again here is applied again. " +
@@ -56,6 +56,7 @@ func (o *Options) setDefaults() {
 	if o.Notice == nil {
 		o.Notice = func(string) {}
 	}
+	o.replaced = &replaced{dir: o.Dir, notice: o.Notice}
 }
 
 func (o *Options) warnOfGroups(c *contents) {
@@ -117,17 +118,12 @@ const pageKeys = 1000
 // Run copies every key. After an error, or if ctx ends, another Run with the same options carries on.
 func Run(ctx context.Context, o Options) (*Result, error) {
 	o.setDefaults()
+	defer o.replaced.close()
 	source, err := openCaughtUp(ctx, o.Source)
-	if isSignOfLoss(err) || errors.Is(err, errNoHeadroom) { // A full Redis may be evicting, and an heir would not tell.
-		err = cmp.Or(noteLossIn(o.Dir, always), err)
-	}
 	if err != nil {
 		return nil, o.unreachable(err)
 	}
 	defer source.close()
-	if err := noteLossIn(o.Dir, source.showsLossSince); err != nil { // This run may end while it waits for Picket.
-		return nil, err
-	}
 	j, err := o.job(ctx)
 	if err != nil {
 		return nil, err
@@ -138,18 +134,12 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		return nil, err
 	}
 	defer saved.close()
-	earlier := cmp.Or(saved.Read, new(sourceRead))
-	if source.keys < earlier.Keys && !o.takesForSame(ctx, source, earlier.sighting, earlier.Lineage) {
-		return nil, cmp.Or(saved.noteLossInFile(always), o.unproved(source, fmt.Sprintf("it has %d keys where the unfinished import found %d", source.keys, earlier.Keys)))
+	id := source.id("")
+	if earlier := saved.Read; earlier != nil && earlier.ID != id && source.keys < earlier.Keys && o.SameSource != id {
+		return nil, refuse("the source has changed since the unfinished import in %s began, or is another Redis, and it has %d keys "+
+			"where that import found %d. If its data is right, run this again with --same-source %s", o.Dir, source.keys, earlier.Keys, id)
 	}
-	saved.Read = &sourceRead{sighting{Lineage: slices.Clone(source.lineage), Holdings: source.holdings}, source.keys}
-	source.reportLossTo(saved.noteLoss)
-	if len(source.holdings) > 0 {
-		saved.Read.noteStandbys(ctx, o.Source, source, earlier.sighting, nil)
-	}
-	if err := saved.Read.noteBystanders(ctx, o.Source, source, earlier.sighting); err != nil {
-		return nil, o.unreachable(err)
-	}
+	saved.Read = &sourceRead{id, source.keys}
 
 	if err := o.checkNames(ctx, source); err != nil {
 		return nil, err
@@ -171,7 +161,7 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		return nil, err
 	}
 
-	if err := o.checkStill(ctx, source, saved); errors.Is(err, errSourceChanged) || errors.Is(err, errOpenSlot) || errors.Is(err, errEvicted) || errors.As(err, new(Refusal)) {
+	if err := o.checkStill(ctx, source); errors.Is(err, errSourceChanged) || errors.Is(err, errOpenSlot) || errors.As(err, new(Refusal)) {
 		return nil, errors.Join(err, saved.startOver())
 	} else if err != nil {
 		return nil, fmt.Errorf("reaching the source: %w", err)
@@ -180,24 +170,21 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 }
 
 // checkStill fails unless the source has stood still since it was opened.
-func (o *Options) checkStill(ctx context.Context, src *source, saved *checkpoint) error {
+func (o *Options) checkStill(ctx context.Context, src *source) error {
 	now, err := openCaughtUp(ctx, o.Source)
-	if err == nil {
-		now.close()
-	}
-	if isSignOfLoss(err) || err == nil && now.showsLossSince(saved.Read.sighting) {
-		err = cmp.Or(saved.noteLoss(), err)
-	}
 	if err != nil {
 		return err
 	}
-	if err = src.checkUnchanged(now); err == nil && now.writesBefore != src.writesBefore && !o.OtherWriters {
+	now.close()
+	if now.layout != src.layout {
+		return errSourceChanged
+	} else if now.writesBefore != src.writesBefore && !o.OtherWriters {
 		return refuse("the source was written to during the import, so keys may be missing or stale, and Picket may have keys " +
 			"that the source has deleted. No later run removes those, even with --replace. So delete the imported keys in Picket, and then " +
 			"import again with the writers stopped, or with --follow. " +
 			"If they write only to what is not imported, such as another database, give --other-writers")
 	}
-	return err
+	return nil
 }
 
 func (r *run) begin(ctx context.Context) error {

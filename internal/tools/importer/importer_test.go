@@ -36,13 +36,16 @@ type sides struct {
 	host          string
 	redis, picket *redis.Client
 	// These are for a follower.
-	reported       func(Status)
-	unusedReplicas []string
+	reported     func(Status)
+	otherMasters []*redis.Client
+	// withholdsConsent is for a test of that. Otherwise a follower that is asked runs again with the offered ID.
+	withholdsConsent bool
 }
 
 func newSides(t *testing.T, redisFlags ...string) *sides {
 	t.Parallel()
 	s := &sides{T: t, Options: Options{TargetName: "picket", Dir: t.TempDir(), Parallel: 64, Progress: func(_, _ int64) {}}}
+	s.setDefaults()
 	s.reported = func(Status) {}
 	s.startPicket()
 	s.redis = s.startRedis("6380", redisFlags...)

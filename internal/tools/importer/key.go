@@ -53,6 +53,9 @@ func (r *run) writeKey(interrupted context.Context, key string, c *contents, err
 	if err == nil {
 		err = r.sortedSets.check(ctx, r.Target, c)
 	}
+	if err == nil && r.Replace {
+		err = r.saveHeld(ctx, c)
+	}
 	if err == nil {
 		w := writer{run: r, contents: c, ctx: ctx, interrupted: interrupted}
 		err = w.write()
@@ -70,6 +73,19 @@ func (r *run) writeKey(interrupted context.Context, key string, c *contents, err
 		return outcome{Counts{Unfit: 1}, key, string(reason)}, nil
 	}
 	return outcome{}, err
+}
+
+// saveHeld comes before the target's key is replaced.
+func (r *run) saveHeld(ctx context.Context, c *contents) error {
+	held, err := r.picket.read(ctx, c.key)
+	if isDenied(err) {
+		return refuse("--replace saves each key before it overwrites it, so Picket's user must be allowed to read: %w", err)
+	} else if err != nil {
+		return fmt.Errorf("reading Picket's: %w", err)
+	} else if held == nil || held.equal(c) {
+		return nil
+	}
+	return r.replaced.save(held)
 }
 
 // comparePresent is for a key that the target has already. That may be a stale copy, or a part that another run has left.

@@ -17,8 +17,8 @@ import (
 
 // collectionKind is how to copy one type of key that has members.
 type collectionKind struct {
-	scan, length, remove string // commands
-	count                func(key string) client.Operand
+	scan, remove string // commands
+	count        func(key string) client.Operand
 	// take adds a page to the contents, and returns the request for the next, or nil after the last.
 	take pageTaker
 	// put adds the step that writes a member. Unless it is to replace one that is there, it leaves that alone.
@@ -29,10 +29,10 @@ type collectionKind struct {
 
 // collectionKinds goes by the names that TYPE gives.
 var collectionKinds = map[string]*collectionKind{
-	"hash":   {scan: "HSCAN", length: "HLEN", remove: "HDEL", count: client.FieldCount, take: scanned((*shard).addFields), put: putField, held: (*client.Client).HGetAll},
-	"set":    {scan: "SSCAN", length: "SCARD", remove: "SREM", count: client.MemberCount, take: scanned(plainly((*contents).addMembers)), put: putMember, held: heldMembers},
-	"zset":   {scan: "ZSCAN", length: "ZCARD", remove: "ZREM", count: client.ScoreCount, take: scanned(plainly((*contents).addScores)), put: putScore, held: heldScores},
-	"stream": {scan: "XRANGE", length: "XLEN", remove: "XTRIM", count: client.LineCount, take: (*shard).addLines, put: putLine, held: heldLines},
+	"hash":   {scan: "HSCAN", remove: "HDEL", count: client.FieldCount, take: scanned((*shard).addFields), put: putField, held: (*client.Client).HGetAll},
+	"set":    {scan: "SSCAN", remove: "SREM", count: client.MemberCount, take: scanned(plainly((*contents).addMembers)), put: putMember, held: heldMembers},
+	"zset":   {scan: "ZSCAN", remove: "ZREM", count: client.ScoreCount, take: scanned(plainly((*contents).addScores)), put: putScore, held: heldScores},
+	"stream": {scan: "XRANGE", remove: "XTRIM", count: client.LineCount, take: (*shard).addLines, put: putLine, held: heldLines},
 }
 
 type (

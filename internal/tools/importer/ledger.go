@@ -3,6 +3,7 @@ package importer
 import (
 	"bufio"
 	"cmp"
+	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"os"
@@ -26,6 +27,7 @@ type ledger struct {
 	listIsStale atomic.Bool
 	// hasFeedGap says that entries of Picket's feed were missed, and no whole pass has followed.
 	hasFeedGap bool
+	run        string // this run's name
 }
 
 // A row's first byte says what it holds.
@@ -33,6 +35,8 @@ const (
 	rowJob     = 'j' // what the ledger is of
 	rowCursors = 'c' // where in Picket's feed the changes end that have been looked at
 	rowFeedGap = 'g'
+	rowLastRun = 'r' // the name of the last run that had consent, or needed none
+	rowSaved   = 's' // the name of the last run that has saved the key
 	rowRecord  = 'k'
 	rowLeftOut = 'l' // a line of the list
 	rowTimed   = 't' // a record's timedFields, apart so that each TXN of a large key need not write them again
@@ -195,6 +199,27 @@ func (l *ledger) setCursors(cursors []client.Cursor) error {
 func (l *ledger) setFeedGap(gap bool) error {
 	l.hasFeedGap = gap
 	return l.table.Set(row(rowFeedGap, ""), strconv.AppendBool(nil, gap), pebble.NoSync)
+}
+
+func (l *ledger) lastRun() (string, error) {
+	name, _, err := l.table.Lookup(row(rowLastRun, ""))
+	return string(name), err
+}
+
+// beginRun gives this run a name, which ends the consent that it was given.
+func (l *ledger) beginRun() error {
+	l.run = rand.Text()
+	return l.table.Set(row(rowLastRun, ""), []byte(l.run), pebble.Sync)
+}
+
+// saveOnce calls save unless this run has saved the key already. A file with two copies of a key could not be loaded.
+func (l *ledger) saveOnce(name string, save func() error) error {
+	if run, _, err := l.table.Lookup(row(rowSaved, name)); err != nil || string(run) == l.run {
+		return err
+	} else if err := save(); err != nil {
+		return err
+	}
+	return l.table.Set(row(rowSaved, name), []byte(l.run), pebble.NoSync)
 }
 
 func (l *ledger) sync() error { return l.table.Sync() }

@@ -23,6 +23,7 @@ import (
 // Load is Run for the JSON lines of an export, in place of o.Source. It writes nothing unless it can make sense of them all.
 func Load(ctx context.Context, o Options, lines io.Reader) (*Result, error) {
 	o.setDefaults()
+	defer o.replaced.close()
 	j, err := o.job(ctx)
 	if err != nil {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,7 +21,6 @@ type mirror struct {
 	*Options
 	room       *room
 	ledger     *ledger
-	origin     *origin
 	source     *source
 	picket     *shard
 	touches    *touches
@@ -31,35 +29,27 @@ type mirror struct {
 	scripts    scriptSupport
 	// noteStranger is called for each key that both sides have, and the ledger does not.
 	noteStranger func()
-	// sawWrite is set when the source has changed by more than its deadlines account for.
-	sawWrite atomic.Bool
-	// sawChange is set if that key had been the same on both sides. Until then, it differs whatever has had it named.
-	sawChange atomic.Bool
-	// hasMetAll says that a key with no record is new.
-	hasMetAll bool
 }
 
 // chores are the keys to compare, by their names in Picket.
 type chores map[string]*chore
 
 type chore struct {
-	name    string
-	from    []string // the source's keys that have that name. At most one may exist.
-	changed bool     // The source has said so.
+	name string
+	from []string // the source's keys that have that name. At most one may exist.
 	// onlyLook is set if only Picket's key has changed. That may be a purchase after the switch, which not even Replace may undo.
 	onlyLook bool
 	record   record
 	done     bool
 }
 
-func (all chores) add(rules Rules, key string, changed bool) {
+func (all chores) add(rules Rules, key string) {
 	name := rules.apply(key)
 	if all[name] == nil {
 		all[name] = &chore{name: name}
 	}
 	all[name].addSource(key)
 	all[name].onlyLook = false
-	all[name].changed = all[name].changed || changed
 }
 
 func (c *chore) addSource(key string) {
@@ -68,8 +58,10 @@ func (c *chore) addSource(key string) {
 	}
 }
 
-// sourceError is one after which changes may have been missed.
+// sourceError is one that ends the run, since the source may have changed.
 type sourceError struct{ error }
+
+func (e sourceError) Unwrap() error { return e.error }
 
 const (
 	leftForeign = "is in Picket with other contents, which this import did not write; to overwrite that, run this again with --replace"
@@ -99,7 +91,7 @@ func (m *mirror) do(ctx context.Context, all chores) error {
 		return func(i int, p *place) error {
 			err := m.compare(ctx, list[i], p, wanted[i-start], held[i-start])
 			list[i].done = err == nil
-			if errors.Is(err, errRetyped) || errors.Is(err, errRunningOut) || errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrWrongType) {
+			if errors.Is(err, errRetyped) || errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrWrongType) {
 				return nil
 			}
 			return err
@@ -172,20 +164,9 @@ func (m *mirror) compare(ctx context.Context, c *chore, p *place, inSource, inPi
 	}
 	p.settle(wanted.weight() + held.weight())
 	wanted.alignDeadline(held)
-	differs := held.differsLastingly(wanted)
-	if err := m.origin.saveReached(m.source, m.source.shardOf(inSource.key), differs || held != nil && c.record.claim != brought); err != nil {
-		return err
-	}
 	if c.onlyLook {
 		return m.listIfTouched(ctx, c, held, wanted)
 	}
-	if c.changed && differs {
-		m.sawWrite.Store(true)
-		if r := c.record; r.pass == m.pass && r.leftOut == "" || !r.exists && held == nil && m.hasMetAll {
-			m.sawChange.Store(true)
-		}
-	}
-
 	if held != nil && wanted != nil && !c.record.exists {
 		m.noteStranger()
 	}
@@ -245,6 +226,12 @@ func (m *mirror) reconcile(ctx context.Context, c *chore, held, wanted *contents
 	switch {
 	case held.equal(wanted):
 	case mayWrite:
+		// A change that this run heard of is a client's. Any other may take the only copy.
+		if held != nil && (c.record.pass != m.pass || !owns) {
+			if err := m.ledger.saveOnce(c.name, func() error { return m.replaced.save(held) }); err != nil {
+				return err
+			}
+		}
 		if err := m.write(ctx, c, differenceOf(c.name, held, wanted)); err != nil {
 			return fmt.Errorf("writing %.100q: %w", c.name, err)
 		}
@@ -269,15 +256,15 @@ func (c *contents) differsLastingly(other *contents) bool {
 }
 
 // write puts each TXN in the ledger before it sends it. So no key is in Picket without its record, whenever the command dies.
-func (m *mirror) write(ctx context.Context, c *chore, d *difference) (err error) {
+func (m *mirror) write(ctx context.Context, c *chore, d *difference) error {
+	if err := m.scripts.check(ctx, m.Target, d.key); err != nil {
+		return err
+	}
 	if remnant := d.remnant(); remnant != nil {
 		if err := m.write(ctx, c, differenceOf(d.key, d.held, remnant)); err != nil {
 			return err
 		}
 		d = differenceOf(d.key, remnant, d.wanted)
-	}
-	if d.scriptless, err = m.scripts.areRefused(ctx, m.Options, d); err != nil {
-		return err
 	}
 	intent := record{exists: true, from: c.from[0], claim: brought, after: d.held.imprint(), timed: string(d.timedFields())}
 	earlier, first, deadline := c.record, true, d.wanted.imprint().deadline

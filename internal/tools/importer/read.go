@@ -37,9 +37,7 @@ type beginning struct {
 // beginReads takes two round trips for all the keys.
 func (s *shard) beginReads(ctx context.Context, keys []string) []beginning {
 	all, ends := make([]beginning, len(keys)), make([]int, len(keys))
-	var types [][]string
-	var queries []query
-	requests := 0
+	var types, requests [][]string
 	for _, key := range keys {
 		types = append(types, []string{"TYPE", key})
 	}
@@ -56,12 +54,11 @@ func (s *shard) beginReads(ctx context.Context, keys []string) []beginning {
 		case name != "string" && b.kind == nil:
 			b.err = unfit("is of type " + name)
 		default:
-			q := query{b.key, b.kind, s.askContents(b.key, b.kind)}
-			queries, requests = append(queries, q), requests+len(q.requests)
+			requests = append(requests, s.askContents(b.key, b.kind)...)
 		}
-		all[i], ends[i] = b, requests
+		all[i], ends[i] = b, len(requests)
 	}
-	replies, err := s.fetch(ctx, queries...)
+	replies, err := s.scan(ctx, requests...)
 	for i, start := 0, 0; i < len(all); i, start = i+1, ends[i] {
 		if err != nil { // A key that seemed to have gone may have been asked of another process.
 			all[i].err = err
@@ -127,7 +124,7 @@ func (s *shard) readMembers(ctx context.Context, c *contents, replies []rueidis.
 		if err := more(c.bytes); err != nil {
 			return err
 		}
-		if replies, err = s.fetch(ctx, query{c.key, c.kind, append([][]string{next}, s.askDeadline(c.key)...)}); err != nil {
+		if replies, err = s.scan(ctx, append([][]string{next}, s.askDeadline(c.key)...)...); err != nil {
 			return err
 		}
 	}
@@ -182,7 +179,7 @@ func (s *shard) fieldDeadlines(ctx context.Context, key string, pairs []string) 
 
 // checkAbsence follows a reply that something has gone. It fails if that may be another server's, or an eviction's work.
 func (s *shard) checkAbsence(ctx context.Context) error {
-	_, err := s.fetch(ctx)
+	_, err := s.scan(ctx)
 	return err
 }
 

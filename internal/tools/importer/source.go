@@ -22,23 +22,14 @@ import (
 const patience = time.Minute
 
 var (
-	errSourceChanged = errors.New("a server of the source restarted or failed over, or slots or databases moved, so keys may have been missed")
-	errUnsynced      = errors.New("it is a replica that is out of touch with its master, so it may lack keys; wait for it, or give the master as --from")
-	errDisputed      = errors.New("the source's nodes disagree on who is a master, as after a failover, so keys could be missed; wait, or give another node as --from")
-	errMoved         = fmt.Errorf("%w", errSourceChanged) // It is known to be no mere restart or failover.
-	errOpenSlot      = errors.New("a slot is being moved, so its keys could be missed; let that end, or see `redis-cli --cluster fix`")
+	errUnsynced = errors.New("it is a replica that is out of touch with its master, so it may lack keys; wait for it, or give the master as --from")
+	errDisputed = errors.New("the source's nodes disagree on who is a master, as after a failover, so keys could be missed; wait, or give another node as --from")
 )
-
-// unsyncedError is errUnsynced, with the master's address.
-type unsyncedError struct{ master string }
-
-func (unsyncedError) Error() string { return errUnsynced.Error() }
-func (unsyncedError) Unwrap() error { return errUnsynced }
 
 // source is a Redis, or the masters of a Redis Cluster.
 type source struct {
 	shards []*shard
-	// layout names each master's process and slots. A cursor is good only for as long as those stay the same.
+	// layout has each master's standing. A cursor is good only for as long as those stay the same.
 	layout string
 	// owners is the first node's word on who has each slot.
 	owners map[string]string
@@ -49,19 +40,10 @@ type source struct {
 	// bySlot and nodes are nil outside a cluster.
 	bySlot []*shard
 	nodes  map[string]string
-	// holdings has each of a cluster's masters, by its process.
-	holdings map[string]holding
-	// peers are all of a Redis Cluster's nodes, even those that serve no slot.
-	peers []peer
 	// writesBefore is set by openCaughtUp. The source has all of those writes.
 	writesBefore int64
 	// master is the address of a replica's.
-	master  string
-	lineage lineage
-	// These are zero in a cluster. replicas is as listedReplicas returns it.
-	replicas   map[string]bool
-	attendance attendance
-	seal       seal
+	master string
 }
 
 func (src *source) shardOf(key string) *shard {
@@ -85,21 +67,14 @@ func (src *source) beginReads(ctx context.Context, keys []string) (all []beginni
 
 // shard is one master, or all of a Picket.
 type shard struct {
-	addr, runID, role string
-	conn              rueidis.Client
-	options           rueidis.ClientOption // that conn was made with
-	isPicket          bool
-	isReadOnly        bool
-	// These count from when its statistics were last reset.
-	commands, connections, evicted int64
-	// tenure is nil outside a Redis Cluster.
-	tenure *tenure
-	// noteLoss, if set, records that a read has met a sign of lost keys. It may be called concurrently.
-	noteLoss func() error
-	// reached is no earlier than any key that has been read.
-	reached frontier
-	// headroom is nil unless it may evict.
-	headroom *headroom
+	addr, runID                     string
+	conn                            rueidis.Client
+	options                         rueidis.ClientOption // that conn was made with
+	isPicket, isReadOnly, inCluster bool
+	// standing is as the run found it.
+	standing string
+	// watch is a follower's, once that has begun.
+	watch *watch
 	// writeCommands says which of those that it has been asked about are writes.
 	writeCommands map[string]bool
 	// anyProcess says that its cursors need no check of whose they are.
@@ -113,44 +88,32 @@ type shard struct {
 }
 
 func openSource(ctx context.Context, options rueidis.ClientOption) (*source, error) {
-	src := new(source)
-	if err := src.open(ctx, options, options.InitAddress[0], ""); err != nil {
-		src.close()
-		return nil, err
-	}
-	return src, nil
+	return openSourceAt(ctx, options, options.InitAddress[0], "")
 }
 
-// open begins at any of the servers, which may have announced a name. If it fails, src has what was seen until then, and must be closed.
-func (src *source) open(ctx context.Context, options rueidis.ClientOption, addr, name string) error {
+// openSourceAt begins at any of the servers, which may have announced a name.
+func openSourceAt(ctx context.Context, options rueidis.ClientOption, addr, name string) (*source, error) {
 	seed, err := dialShard(ctx, reaching(options, addr, name), addr)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer seed.conn.Close()
 	masters, owners, err := seed.masters(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	*src = source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes, holdings: map[string]holding{}}
-	if !seed.isPicket && seed.nodes != nil {
-		if src.peers, err = parsePeers(seed.do(ctx, "CLUSTER", "NODES")); err != nil {
-			return err
-		}
-	}
+	src := &source{layout: fmt.Sprintf("db%d\n", options.SelectDB), owners: owners, nodes: seed.nodes}
 	if seed.isPicket { // A tour of its masters would miss keys if a head moved. Any node can scan and read all.
 		delete(masters, seed.addr)
 		src.keys, masters = countKeys(ctx, options, masters), map[string][]string{seed.addr: nil}
 	}
-	var full error // One full master must not hide another's evictions.
 	for _, addr := range slices.Sorted(maps.Keys(masters)) {
-		if err := src.add(ctx, reaching(options, addr, seed.nodes[addr]), addr, masters[addr]); errors.Is(err, errNoHeadroom) {
-			full = cmp.Or(full, fmt.Errorf("%s: %w", addr, err))
-		} else if err != nil {
-			return fmt.Errorf("%s: %w", addr, err)
+		if err := src.add(ctx, reaching(options, addr, seed.nodes[addr]), addr, masters[addr]); err != nil {
+			src.close()
+			return nil, fmt.Errorf("%s: %w", addr, err)
 		}
 	}
-	return full
+	return src, nil
 }
 
 func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr string, slots []string) error {
@@ -159,31 +122,23 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 		return err
 	}
 	src.shards = append(src.shards, s)
-	info, err := s.info(ctx)
-	if err != nil {
+	s.inCluster = slots != nil
+	// The standing comes first, so that any change after the checks below ends the run.
+	if s.standing, err = s.standingIn(s.pipeline(ctx, s.askStanding()...)); err != nil {
 		return err
 	}
-	slices.Sort(slots)
-	epoch, held := "", holding{Slots: slots}
+	info, err := s.info(ctx)
+	if err = cmp.Or(err, refuseIfMayEvict(info)); err != nil {
+		return err
+	}
 	if !s.isPicket && info["role"] == "slave" { // So is a master that has failed over, and it comes back empty.
 		src.master = net.JoinHostPort(info["master_host"], info["master_port"])
 		if info["master_link_status"] != "up" {
-			return unsyncedError{src.master}
+			return errUnsynced
 		}
-		epoch = info["master_replid"] // With another master, it may have been filled anew.
 	}
-	if slots == nil && !s.isPicket {
-		if src.seal, err = s.readSeal(ctx); err != nil {
-			return err
-		}
-		src.replicas = listedReplicas(info)
-		src.attendance = attendance{Master: addr, RunID: info["run_id"], Copies: int(integer(info["sync_full"])), Seal: src.seal.mark,
-			Present: slices.Sorted(maps.Keys(src.replicas)), hasBacklog: info["repl_backlog_active"] == "1"}
-	} else if slots != nil {
+	if s.inCluster {
 		src.assign(s, slots)
-		if epoch, _, err = parseEpoch(s.do(ctx, "CLUSTER", "NODES")); err != nil {
-			return err
-		}
 		// An old master may be back, empty, and not yet know that it has been replaced. The others do.
 		if _, owners, err := s.masters(ctx); err != nil {
 			return err
@@ -191,35 +146,11 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 			return errDisputed
 		}
 	}
-	if !s.isPicket {
-		if s.headroom, err = headroomOf(info); err != nil {
-			src.lineage = append(src.lineage, historyOf(info["run_id"], addr, info)) // It may have evicted already.
-			return err
-		}
-		stats, err := parseInfo(s.do(ctx, "INFO", "commandstats"))
-		if err != nil {
-			return err
-		}
-		maps.Copy(info, stats)
-		if slots != nil {
-			held.tenure = tenureIn(stats, epoch)
-			s.tenure = &held.tenure
-		}
-		epoch += movesIn(stats, slots != nil)
-		totals, err := parseInfo(s.do(ctx, "INFO", "stats")) // These come second, so that they show any reset that has wiped those counts.
-		if err != nil {
-			return err
-		}
-		s.commands, _ = strconv.ParseInt(totals["total_commands_processed"], 10, 64)
-		s.connections, _ = strconv.ParseInt(totals["total_connections_received"], 10, 64)
-	}
-	s.runID, s.role, s.isReadOnly = info["run_id"], info["role"], info["slave_read_only"] == "1"
-	s.evicted = integer(info["evicted_keys"])
+	s.runID, s.isReadOnly = info["run_id"], info["slave_read_only"] == "1"
 	if s.cluster, err = s.askCluster(ctx); err != nil {
 		return err
 	}
-	src.lineage = append(src.lineage, historyOf(cmp.Or(s.cluster, s.runID), addr, info))
-	src.layout += fmt.Sprintln(addr, cmp.Or(s.cluster, s.runID), epoch, slots)
+	src.layout += fmt.Sprintln(addr, cmp.Or(s.cluster, s.standing))
 	src.writes += fmt.Sprintln(info["rdb_last_save_time"], info["rdb_changes_since_last_save"])
 	if info["rdb_changes_since_last_save"] == "" { // Picket does not say, so it may have been written to.
 		src.writes += rand.Text()
@@ -231,9 +162,6 @@ func (src *source) add(ctx context.Context, options rueidis.ClientOption, addr s
 	}
 	keys, err := s.do(ctx, "DBSIZE").AsInt64()
 	src.keys += keys
-	if slots != nil {
-		src.holdings[s.runID] = held
-	}
 	return err
 }
 
@@ -241,8 +169,12 @@ func (src *source) assign(s *shard, ranges []string) {
 	if src.bySlot == nil {
 		src.bySlot = make([]*shard, view.SlotCount)
 	}
-	for slot := range slotsIn(ranges) {
-		src.bySlot[slot] = s
+	for _, slots := range ranges {
+		var first, last view.Slot
+		fmt.Sscanf(slots, "%d-%d", &first, &last)
+		for slot := first; slot <= min(last, view.SlotCount-1); slot++ {
+			src.bySlot[slot] = s
+		}
 	}
 }
 
@@ -283,32 +215,6 @@ func countKeys(ctx context.Context, options rueidis.ClientOption, masters map[st
 		}
 	}
 	return total
-}
-
-// checkUnchanged fails if the masters or their slots are no longer those that were scanned, or if they have evicted keys.
-func (src *source) checkUnchanged(now *source) error {
-	if !now.hasLayoutOf(src) || len(now.lineage) != len(src.lineage) {
-		return errSourceChanged
-	}
-	for i, master := range now.lineage {
-		if master.Evicted > src.lineage[i].Evicted {
-			return errEvicted
-		} else if !master.continues(src.lineage[i]) {
-			return errSourceChanged
-		}
-	}
-	return nil
-}
-
-func (src *source) hasLayoutOf(earlier *source) bool {
-	return src.layout == earlier.layout && maps.EqualFunc(src.holdings, earlier.holdings, holding.equal)
-}
-
-// wasResetSince reports whether CONFIG RESETSTAT has wiped the counts of moves. Both have the same masters.
-func (src *source) wasResetSince(earlier *source) bool {
-	return !slices.EqualFunc(src.shards, earlier.shards, func(now, then *shard) bool {
-		return now.commands >= then.commands && now.connections >= then.connections
-	})
 }
 
 func (src *source) close() {
@@ -369,12 +275,16 @@ func (s *shard) info(ctx context.Context) (map[string]string, error) {
 
 func parseInfo(reply rueidis.RedisResult) (map[string]string, error) {
 	text, err := reply.ToString()
+	return infoIn(text), err
+}
+
+func infoIn(text string) map[string]string {
 	info := map[string]string{}
 	for line := range strings.Lines(text) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
 		info[name] = value
 	}
-	return info, err
+	return info
 }
 
 // parseFields reads a value of INFO such as "calls=2,usec=7".
@@ -447,74 +357,4 @@ func (s *shard) noteNode(node []rueidis.RedisMessage) string {
 	addr := net.JoinHostPort(host, strconv.FormatInt(port, 10))
 	s.nodes[addr] = more["hostname"]
 	return addr
-}
-
-// parseEpoch returns a node's config epoch and role from its CLUSTER NODES. It fails if a slot is on
-// its way to or from that master: CLUSTER SLOTS does not show that, and the slot's keys may be at either end.
-func parseEpoch(reply rueidis.RedisResult) (epoch string, isMaster bool, _ error) {
-	nodes, err := reply.ToString()
-	for line := range strings.Lines(nodes) {
-		if fields := strings.Fields(line); len(fields) >= 8 && strings.Contains(fields[2], "myself") {
-			if slices.ContainsFunc(fields[8:], func(slots string) bool { return slots[0] == '[' }) {
-				return "", false, errOpenSlot
-			}
-			return fields[6], strings.Contains(fields[2], "master"), nil
-		}
-	}
-	return "", false, err
-}
-
-// movesIn counts the keys that have left or reached a master. A slot's move that was taken back leaves no other trace.
-// Outside a cluster it counts SWAPDB, which changes every key and names none.
-func movesIn(stats map[string]string, inCluster bool) (moves string) {
-	names := []string{"cmdstat_swapdb"}
-	if inCluster {
-		names = []string{"cmdstat_migrate", "cmdstat_restore-asking"}
-	}
-	for _, name := range names {
-		if calls, _, _ := strings.Cut(stats[name], ","); calls != "" {
-			moves += " " + name + ":" + calls
-		}
-	}
-	return moves
-}
-
-// scan is pipeline for requests that take or return cursors. A Redis's cursor means nothing to another
-// process, and a connection may be made anew at any time, so each page must show whose it is. It must also show that no key
-// has been evicted, since any server may be told to evict at any time, and that no slot has left and come back.
-func (s *shard) scan(ctx context.Context, requests ...[]string) ([]rueidis.RedisResult, error) {
-	if s.anyProcess {
-		return s.pipeline(ctx, requests...), nil
-	}
-	checks := [][]string{{"INFO", "server"}, {"INFO", "replication"}, {"INFO", "stats"}}
-	if s.tenure != nil {
-		checks = append(checks, askTenure...)
-	}
-	replies := s.pipeline(ctx, slices.Concat(requests, checks)...)
-	server, err := parseInfo(replies[len(requests)])
-	replication, roleErr := parseInfo(replies[len(requests)+1])
-	stats, statsErr := parseInfo(replies[len(requests)+2])
-	var tenureErr error
-	if s.tenure != nil {
-		tenureErr = s.tenure.expect(replies[len(replies)-len(askTenure):])
-	}
-	switch err = cmp.Or(err, roleErr, statsErr); {
-	case err != nil:
-	case server["run_id"] != s.runID:
-		err = s.expectCluster(ctx)
-	case integer(stats["evicted_keys"]) > s.evicted: // Signs of loss come first, so that a failover hides none.
-		err = errEvicted
-	case tenureErr != nil:
-		err = tenureErr
-	case !s.isPicket && replication["role"] != s.role: // It may have another master's data by now.
-		err = errSourceChanged
-	case integer(stats["evicted_keys"]) < s.evicted:
-		err = errSourceChanged
-	default:
-		s.reached.advance(historyOf(s.runID, s.addr, replication))
-	}
-	if isSignOfLoss(err) && s.noteLoss != nil {
-		err = cmp.Or(s.noteLoss(), err)
-	}
-	return replies[:len(requests)], err
 }

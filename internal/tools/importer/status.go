@@ -2,7 +2,6 @@ package importer
 
 import (
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 )
@@ -12,29 +11,28 @@ type State uint8
 
 // Only Safe says that the two sides are equal.
 const (
-	Unheard    State = iota // It is not listening to the source, and will have to compare every key.
-	Comparing               // It is going through every key.
+	Comparing  State = iota // It is going through every key.
 	Stalled                 // Picket does not take its changes. It keeps their names.
-	Following               // It keeps up with a source that is being written to.
-	Incomplete              // It would be Safe, but for the keys that are left out, or the replicas in doubt.
-	Safe                    // Picket has all that the source has, and that has been quiet.
+	Following               // It keeps up with a source that may still take writes.
+	Incomplete              // It would be Safe, but for the keys that are left out.
+	Safe                    // Picket has all that the source has, and that refuses writes.
 )
 
 // Status is what a follower reports.
 type Status struct {
 	State State
-	// Trouble is why it is Unheard or Stalled.
+	// Trouble is why it is Stalled.
 	Trouble         error
 	Compared, Total int64
 	// Through is a time before which Picket lacks no write, except to the keys that are left out. It is zero at first.
 	Through time.Time
 	// Lag is how long after Through that was so.
-	Lag, QuietFor time.Duration
-	LeftOut       int64
+	Lag     time.Duration
+	LeftOut int64
 	// List is the file that names those keys.
 	List string
-	// Doubted are the replicas that have left the source, and may be taking its writes.
-	Doubted []string
+	// Unfenced is why the source may still take writes.
+	Unfenced string
 }
 
 // String has the word "safe" only if it is, so that a script may look for that.
@@ -46,24 +44,20 @@ func (s Status) String() string {
 	if s.LeftOut > 0 {
 		leftOut = fmt.Sprintf("; %d keys are LEFT OUT, which %s names", s.LeftOut, s.List)
 	}
-	if len(s.Doubted) > 0 {
-		leftOut += "; a replica has left the source, and MAY HAVE BEEN PROMOTED: if no client uses it, run this again with --unused-replica " +
-			strings.Join(s.Doubted, ",")
-	}
-	quiet := fmt.Sprintf("the source has had no write for %.0f s", s.QuietFor.Seconds())
 	switch s.State {
-	case Unheard:
-		return fmt.Sprintf("waiting for the source%s: %v", lag, s.Trouble)
 	case Comparing:
 		return fmt.Sprintf("comparing every key%s: %d of about %d", lag, s.Compared, s.Total)
 	case Stalled:
 		return fmt.Sprintf("waiting for Picket%s: %v", lag, s.Trouble)
 	case Following:
+		if s.Unfenced != "" {
+			lag += "; " + s.Unfenced
+		}
 		return "following" + lag + leftOut
 	case Incomplete:
-		return "incomplete: " + quiet + ", and Picket has all that it can take" + leftOut
+		return "incomplete: the source refuses writes, and Picket has all that it can take" + leftOut
 	}
-	return "safe to switch: " + quiet + ", and Picket has every key"
+	return "safe to switch: the source refuses writes, and Picket has every key"
 }
 
 const reportEvery = time.Second

@@ -24,6 +24,7 @@ func TestADeletionIsNotUndoneOnceItsDeadlineHasPassed(t *testing.T) {
 	want := s.dump(s.redis)
 	want["used"] = s.dump(s.picket)["used"]
 	delete(want, "spent")
+	s.setFence(fenceHeight)
 	for range 2 {
 		f = s.follow()
 		s.await(func() bool { return f.status.Load().State >= Incomplete })

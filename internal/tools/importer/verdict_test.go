@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -27,35 +26,6 @@ func TestAWriteInPicketEndsTheSafetyAndIsNotUndone(t *testing.T) {
 	}
 	s.run(s.picket, "MSET bought 1", "MSET spent 1")
 	f.reach(Safe)
-}
-
-func TestResettingTheStatisticsHidesNoSwap(t *testing.T) {
-	s := newSides(t)
-	s.run(s.redis, "SET wallet 1")
-	f := s.follow()
-	f.reach(Safe)
-	_, err := s.redis.TxPipelined(t.Context(), func(p redis.Pipeliner) error {
-		p.Do(t.Context(), "SWAPDB", 0, 1)
-		return p.ConfigResetStat(t.Context()).Err()
-	})
-	must(t, err)
-	f.reach(Safe)
-	s.expectInPicket(nil)
-}
-
-func TestAMasterWhoseReplicaWasPromotedIsNotFollowed(t *testing.T) {
-	s := newSides(t, "--repl-diskless-sync-delay", "0")
-	replica := s.startRedis("6381", "--replicaof", s.host, "6380")
-	s.run(s.redis, "SET wallet 1")
-	s.await(func() bool { return replica.Exists(t.Context(), "wallet").Val() == 1 })
-	f := s.follow()
-	f.reach(Safe)
-	s.run(replica, "REPLICAOF NO ONE", "SET wallet 2")
-	s.await(func() bool { return errors.Is(f.status.Load().Trouble, errTwoMasters) })
-	f.stop()
-	s.Source.InitAddress = []string{replica.Options().Addr}
-	s.follow().reach(Safe)
-	s.expectInPicket(s.dump(replica))
 }
 
 // The follower may be killed after any of a large key's TXNs.

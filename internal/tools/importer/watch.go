@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/redis/rueidis"
 	"golang.org/x/sync/errgroup"
@@ -14,8 +15,10 @@ import (
 // watch hears the name of every key that changes in the source. It uses what Redis has for clients' caches, CLIENT TRACKING
 // with BCAST, which needs no setting changed and no administrator's command.
 type watch struct {
-	conns   []rueidis.DedicatedClient // one for each master. None is ever made anew, so one that answers has missed nothing.
+	// No connection is ever made anew, so one that answers has missed nothing.
+	conns   map[*shard]rueidis.DedicatedClient
 	closers []func()
+	flushed atomic.Bool
 	heard
 }
 
@@ -30,17 +33,15 @@ type heard struct {
 // maxChangedBytes bounds the names that wait. Beyond it they are dropped, and all keys are compared again.
 const maxChangedBytes, nameOverhead = 256 << 20, 64
 
-var (
-	errFlushed = errors.New("the source was flushed, or a connection to it broke")
-	errTooMany = errors.New("more keys have changed than this command can keep in memory")
-)
+var errTooMany = errors.New("more keys have changed than this command can keep in memory")
 
+// startWatch also has every later read of the source check that the watch is unbroken.
 func startWatch(ctx context.Context, src *source) (*watch, error) {
-	w := &watch{heard: heard{changed: map[string]struct{}{}}}
+	w := &watch{conns: map[*shard]rueidis.DedicatedClient{}, heard: heard{changed: map[string]struct{}{}}}
 	for _, s := range src.shards {
 		if err := w.add(ctx, s); err != nil {
 			w.close()
-			return nil, fmt.Errorf("asking %s for its changes, with HELLO 3 and CLIENT TRACKING (Redis 6 or later): %w", s.addr, err)
+			return nil, fmt.Errorf("asking %s for its changes, with HELLO 3 and CLIENT TRACKING: %w", s.addr, err)
 		}
 	}
 	return w, nil
@@ -56,7 +57,8 @@ func (w *watch) add(ctx context.Context, s *shard) error {
 		return err
 	}
 	conn, _ := pool.Dedicate()
-	w.conns, w.closers = append(w.conns, conn), append(w.closers, conn.Close, pool.Close)
+	w.conns[s], s.watch = conn, w
+	w.closers = append(w.closers, conn.Close, pool.Close)
 	conn.SetOnInvalidations(w.hear)
 	// The library would silently do without RESP3, and Redis would then accept the tracking and send nothing.
 	replies := conn.DoMulti(ctx, conn.B().Arbitrary("HELLO", "3").Build(),
@@ -74,7 +76,7 @@ func (w *watch) hear(keys []rueidis.RedisMessage) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if keys == nil {
-		w.missed = errFlushed
+		w.flushed.Store(true)
 	}
 	for _, message := range keys {
 		key, _ := message.ToString()
@@ -101,20 +103,36 @@ func (h *heard) drain() (changed map[string]struct{}, missed error) {
 	return changed, h.missed
 }
 
-// take returns the keys that have changed since the last call. Those include every write that was acknowledged before this one.
-func (w *watch) take(ctx context.Context) (map[string]struct{}, error) {
+// check fails if a master has been emptied before the call, or if that could have gone unheard.
+func (w *watch) check(ctx context.Context, s *shard) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	if err := w.conns[s].Do(ctx, w.conns[s].B().Ping().Build()).Error(); err != nil {
+		return fmt.Errorf("the connection to %s broke: %w", s.addr, err)
+	} else if w.flushed.Load() {
+		return errSourceChanged
+	}
+	return nil
+}
+
+// take returns the keys that have changed since the last call. Those include every write that was acknowledged before this one.
+// After errTooMany, the watch goes on from that call.
+func (w *watch) take(ctx context.Context) (map[string]struct{}, error) {
 	var group errgroup.Group
-	for _, conn := range w.conns {
+	for s := range w.conns {
 		// Redis sends the names at the end of a turn of its loop, so they may follow the reply to the first PING, but not to the second.
-		ping := func() error { return conn.Do(ctx, conn.B().Ping().Build()).Error() }
-		group.Go(func() error { return cmp.Or(ping(), ping()) })
+		group.Go(func() error { return cmp.Or(w.check(ctx, s), w.check(ctx, s)) })
 	}
 	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("a connection to the source broke: %w", err)
+		return nil, err
 	}
-	return w.drain()
+	changed, missed := w.drain()
+	if missed != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.missed = nil
+	}
+	return changed, missed
 }
 
 func (w *watch) close() {

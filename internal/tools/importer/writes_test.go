@@ -5,29 +5,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 )
-
-func TestAWriteThatLeavesNoTraceEndsTheQuiet(t *testing.T) {
-	s := newSides(t)
-	s.run(s.redis, "SET wallet 1", "COPY wallet idle DB 1")
-	f := s.follow()
-	for _, calls := range []string{
-		"redis.call('SET', 'lock', 1) redis.call('DEL', 'lock')",
-		"redis.call('INCR', 'wallet') redis.call('DECR', 'wallet')",
-		"redis.call('HINCRBY', 'rate', 'n', 1) redis.call('PEXPIRE', 'rate', 900)",
-		"redis.call('HINCRBY', 'rate', 'n', 1) redis.call('PEXPIRE', 'rate', 900)",
-	} {
-		f.reach(Safe)
-		before := time.Now()
-		must(t, s.redis.Eval(t.Context(), calls+" return 0", nil).Err())
-		if status := f.reach(Safe); status.Through.Add(-status.QuietFor).Before(before) {
-			t.Errorf("%s is not counted: %v", calls, status)
-		}
-	}
-}
 
 func TestAPlainImportFailsIfTheSourceIsWrittenTo(t *testing.T) {
 	s := newSides(t)
