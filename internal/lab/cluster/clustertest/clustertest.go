@@ -32,6 +32,7 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binaryDir)
+	os.Setenv("PICKET_SAVE_TO", binaryDir) // Otherwise `restore --tag` would leave its files among the sources.
 	m.Run()
 }
 
