@@ -23,7 +23,7 @@ type exportCommand struct {
 }
 
 func (c *exportCommand) Help() string {
-	return "It needs no cluster. Transfers that were under way at the cut are finished, so that totals are exact. " +
+	return "It needs no cluster. The goods of transfers that were under way at the cut come last, in PENDING lines, which a total must count. " +
 		"One chain at a time is put together in TMPDIR, encrypted with a key that is only in memory. 'picket import' reads the lines."
 }
 
@@ -45,7 +45,10 @@ func (c *exportCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "exported %d keys as of %s, after finishing %d transfers that were under way\n", e.Keys, instant(e.AsOf), e.Transfers)
+	fmt.Fprintf(os.Stderr, "exported %d keys as of %s\n", e.Keys, instant(e.AsOf))
+	if e.Transfers > 0 {
+		fmt.Fprintf(os.Stderr, "%d transfers were under way. Their goods are in no key, so a total must count the PENDING lines too.\n", e.Transfers)
+	}
 	if e.CutAt.IsZero() {
 		fmt.Fprintln(os.Stderr, "This backup is NOT OF ONE INSTANT, so a total is exact only if no goods moved between players while it was taken.")
 	}

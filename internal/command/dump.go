@@ -2,12 +2,9 @@ package command
 
 import (
 	"bytes"
-	"cmp"
-	"slices"
 	"strconv"
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
-	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // This is what the export of a backup needs to know of the layout.
@@ -25,60 +22,55 @@ func UserKeyOf(op kv.Op) (key, name []byte, found bool) {
 	return key, key[keyPrefixLen:], true
 }
 
-// Groups has those of all the keys that the transfer may read or change, and a few more.
-func (p Parcel) Groups() (groups []kv.Group) {
-	for _, word := range p.args {
-		groups = append(groups, kv.GroupOf(appendKey(nil, view.SlotOf(word), word)))
-	}
-	return groups
-}
-
 // Unsettled is a pending transfer, with its outcome if it has been delivered.
 type Unsettled struct {
 	Parcel
 	Outcome []byte
 }
 
-// FinishTransfers does what the couriers would, in one state that has the keys of both halves. Apply must change that state.
-func FinishTransfers(state kv.Reader, apply func(kv.Batch), turn kv.Turn, unsettled []Unsettled) (err error) {
-	step := func(run func(*execution)) {
-		effects, failed := restoreStep(state, turn, run)
-		apply(effects)
-		err = cmp.Or(err, failed)
+// InFlight passes use a line for the transfer, with its steps, and then one for each of the goods that are in no key.
+// Such a line names the home's key that gets them: as a payout if the other half has been DELIVERED, and as a refund if
+// that was REFUSED. If they have only been TAKEN, nobody knows yet whether they come back to it.
+func (u Unsettled) InFlight(use func(key []byte, line [][]byte)) error {
+	t, err := newTransfer(u.args)
+	if err != nil {
+		return err
 	}
-	// The delivered ones go first, since the others may need the goods that they bring home.
-	unsettled = slices.Clone(unsettled)
-	slices.SortStableFunc(unsettled, func(a, b Unsettled) int {
-		return cmp.Or(min(len(b.Outcome), 1)-min(len(a.Outcome), 1), cmp.Compare(a.number, b.number))
-	})
-	verdicts := map[string]result{} // by family
-	for _, u := range unsettled {
-		t, malformed := newTransfer(u.args)
-		if malformed == nil && u.Outcome != nil {
-			t.outcome, malformed = unpackOutcome(u.Outcome)
+	stage := "TAKEN"
+	if u.Outcome != nil {
+		if t.outcome, err = unpackOutcome(u.Outcome); err != nil {
+			return err
 		}
-		if malformed != nil {
-			return malformed
-		}
-		t.number = u.number
-		if t.awaitsVerdict() {
-			t.verdict = verdicts[string(familyOf(t.args))]
-		}
-		if u.Outcome == nil && t.index > 0 {
-			step(func(x *execution) { t.outcome = x.runHalf(func() error { return x.pay(t) }, outcomeDone) })
-		} else if u.Outcome == nil {
-			step(func(x *execution) { t.outcome = x.runHalf(func() error { return x.runLegs(t.away.legs) }, outcomeDone) })
-		}
-		if len(t.payees) > 0 && t.index == 0 {
-			verdicts[string(familyOf(t.args))] = t.outcome
-		}
-		step(func(x *execution) {
-			x.putParcel(t, t.number)
-			x.changeEscrow(t, +1)
-		})
-		step(func(x *execution) { x.settle(t) })
+		stage = "REFUSED"
 	}
-	return err
+	done := t.outcome.is(outcomeDone)
+	if done {
+		stage = "DELIVERED"
+	}
+	line := func(key []byte, what ...[]byte) {
+		use(key, append([][]byte{[]byte("PENDING"), key, t.args[1], []byte(stage)}, what...))
+	}
+	line(t.args[0], []byte("TRANSFER"), []byte(t.typedSteps()))
+	for _, l := range t.home.legs {
+		if l.goods != nil && l.leaving != done {
+			line(l.name, l.goods.credit()...)
+		}
+	}
+	return nil
+}
+
+// credit returns the words of a command that adds the goods to a key, less that key.
+func (g *goods) credit() [][]byte {
+	amount := strconv.AppendInt(nil, g.amount, 10)
+	switch {
+	case g.hasValue:
+		return [][]byte{[]byte("HSET"), g.item, g.value}
+	case g.inHash:
+		return [][]byte{[]byte("HINCRBY"), g.item, amount}
+	case g.hasItem:
+		return [][]byte{[]byte("SADD"), g.item}
+	}
+	return [][]byte{[]byte("INCRBY"), amount}
 }
 
 // ExportKey passes use the words of each command that TAGEXPORT would give for a kv key. They are valid until it returns.

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -72,10 +71,7 @@ func TestASaleEndsAlikeFromEveryStage(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			if err := FinishTransfers(exported.state, exported.state.Apply, kv.Turn{Format: format.Known.Newest}, unsettled); err != nil {
-				t.Fatal(err)
-			}
-			exported.wantSale(outcome == "+DONE")
+			exported.wantSaleAccountedFor(unsettled)
 			restored.state.Apply(append(rows, posts.Rows(0)...))
 			for _, d := range []*db{d, restored} {
 				for _, p := range d.pending() {

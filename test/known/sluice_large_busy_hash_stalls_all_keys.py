@@ -1,6 +1,6 @@
 """While the fields of one large hash run out, a follower falls ever further behind on every key.
 
-Promise (docs/import.md): it "copies every key, and then every change", and "Keys that run out do not count as writes".
+Promise (docs/import.md): it "copies every key, and then every change".
 Steps: a hash in Valkey has 50,000 fields that run out 1 ms apart. Meanwhile a client changes another key three times.
 Expected: each change arrives, and the follower exits with 0. What comes: a change takes over 8 s, and it exits with 1.
 --control: the same fields are spread over 500 hashes.
@@ -16,7 +16,7 @@ def story():
         first = int(time.time() * 1000) + 12000
         pipelined(source.conn, [("HSETEX", f"sessions:{i % 500 * CONTROL}", "PXAT", first + i, "FIELDS", 1, f"s{i}", 1) for i in range(50_000)])
         with Import(c, source, "--follow") as follower:
-            follower.must_say("safe to switch")
+            follower.must_say("following")
             time.sleep(max(0, first / 1000 + 5 - time.time()))
             waits = []
             for coins in "678":
@@ -26,6 +26,7 @@ def story():
                     time.sleep(0.05)
                 waits.append(round(now() - began, 1))
             say(waits, follower.lines[-1])
+            source.ask("CONFIG", "SET", "min-replicas-to-write", 99)
             code = follower.interrupt()
         if max(waits) >= 8 or code:
             return f"changes of another key took {waits} s, and the follower exits with {code}"

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/sys/glob"
@@ -25,14 +24,13 @@ type Exported struct {
 	*Manifest
 	AsOf time.Time
 	Keys int64
-	// Transfers is how many were under way, and have been finished.
+	// Transfers is how many were under way, whatever their keys. Each further payee's part counts as one.
 	Transfers int
 	// Gaps say why a total may be short, or the cut not the newest.
 	Gaps []error
 }
 
-// exporter puts one chain at a time together on disk, and prints it. It holds back the keys of
-// pending transfers, which need two chains, and prints those last.
+// exporter puts one chain at a time together on disk, and prints it.
 type exporter struct {
 	Exported
 	source  *source
@@ -40,13 +38,10 @@ type exporter struct {
 	bytes   int64 // of the files that it goes through
 	dir     string
 	lines   jsonline.Writer
-
-	heldGroups map[kv.Group]bool
-	held       *scratch.State
 }
 
-// Export writes the keys that match a pattern as JSON lines, as a cluster would have them if it were restored at the instant of the
-// cut: with its transfers finished, and without what had run out. It checks the whole backup before it writes anything.
+// Export writes the keys that match a pattern as JSON lines, as they were at the cut, less what had run out. Pending
+// transfers follow, as such, since only the cluster can end one. It checks the whole backup before it writes anything.
 func Export(ctx context.Context, options Options, location, pattern string, out io.Writer) (*Exported, error) {
 	s, err := openSource(ctx, options, location)
 	if err != nil {
@@ -55,7 +50,7 @@ func Export(ctx context.Context, options Options, location, pattern string, out 
 	defer s.close()
 	buffered := bufio.NewWriterSize(out, 1<<16)
 	e := &exporter{Exported: Exported{Manifest: s.Manifest, AsOf: s.asOf()}, source: s, pattern: []byte(pattern),
-		lines: jsonline.Writer{Out: buffered}, heldGroups: map[kv.Group]bool{}}
+		lines: jsonline.Writer{Out: buffered}}
 	unsettled, err := e.survey(ctx, options)
 	if err != nil {
 		return nil, err
@@ -73,17 +68,12 @@ func Export(ctx context.Context, options Options, location, pattern string, out 
 		return nil, err
 	}
 	defer os.RemoveAll(e.dir)
-	err = e.withState(ctx, "held", func(held *scratch.State) error {
-		e.held = held
-		for _, share := range s.layout() {
-			if err := e.withState(ctx, "chain", func(state *scratch.State) error { return e.fill(ctx, options, state, share) }); err != nil {
-				return err
-			}
+	for _, share := range s.layout() {
+		if err := e.printChain(ctx, options, share); err != nil {
+			return nil, fmt.Errorf("%w; the output is incomplete", err)
 		}
-		e.expire(held)
-		return command.FinishTransfers(held, held.Apply, kv.Turn{Time: e.now(), Format: format.Known.Newest}, unsettled)
-	})
-	if err != nil {
+	}
+	if err := e.printInFlight(unsettled); err != nil {
 		return nil, fmt.Errorf("%w; the output is incomplete", err)
 	}
 	return &e.Exported, cmp.Or(e.lines.Finish(), buffered.Flush())
@@ -114,26 +104,42 @@ func (e *exporter) survey(ctx context.Context, options Options) (unsettled []com
 			continue
 		}
 		unsettled = append(unsettled, t.Unsettled)
-		for _, group := range t.Groups() {
-			e.heldGroups[group] = true
-		}
 	}
 	e.Transfers = len(unsettled)
 	return unsettled, err
 }
 
-// withState prints what fill has put in a new state.
-func (e *exporter) withState(ctx context.Context, name string, fill func(*scratch.State) error) error {
-	table, err := scratch.Temporary(filepath.Join(e.dir, name))
+func (e *exporter) printChain(ctx context.Context, options Options, share view.Share) error {
+	table, err := scratch.Temporary(filepath.Join(e.dir, "chain"))
 	if err != nil {
 		return err
 	}
 	defer table.Close()
 	state := &scratch.State{Table: table}
-	if err := fill(state); err != nil {
+	if err := e.fill(ctx, options, state, share); err != nil {
 		return err
 	}
 	return e.print(ctx, state)
+}
+
+func (e *exporter) printInFlight(unsettled []command.Unsettled) (err error) {
+	for _, u := range unsettled {
+		malformed := u.InFlight(func(key []byte, line [][]byte) {
+			if e.matches(key) {
+				err = cmp.Or(err, e.lines.Write(jsonWords(line)))
+			}
+		})
+		err = cmp.Or(err, malformed)
+	}
+	return err
+}
+
+func jsonWords(words [][]byte) []jsonline.Word {
+	line := make([]jsonline.Word, len(words))
+	for i, word := range words {
+		line[i] = jsonline.Word(word)
+	}
+	return line
 }
 
 func (e *exporter) fill(ctx context.Context, options Options, state *scratch.State, share view.Share) error {
@@ -141,20 +147,15 @@ func (e *exporter) fill(ctx context.Context, options Options, state *scratch.Sta
 		if !command.ValidRows(effects) {
 			return errMalformed
 		}
-		var own, held kv.Batch
+		var own kv.Batch
 		for op := range effects.Ops() {
-			switch key, name, found := command.UserKeyOf(op); {
-			case !found || command.IsOutside(key, share.Range):
-			case e.heldGroups[kv.GroupOf(key)]:
-				held.Add(op)
-			case e.matches(name):
+			if key, name, found := command.UserKeyOf(op); found && !command.IsOutside(key, share.Range) && e.matches(name) {
 				own.Add(op)
 			}
 		}
 		state.Apply(own)
-		e.held.Apply(held)
 		options.report(Progress{Stage: "exporting", Done: fileBytes, Total: e.bytes, InBytes: true})
-		return cmp.Or(state.Err, e.held.Err, ctx.Err())
+		return cmp.Or(state.Err, ctx.Err())
 	})
 	if err == nil {
 		e.expire(state)
@@ -182,19 +183,14 @@ func (e *exporter) expire(state *scratch.State) {
 }
 
 func (e *exporter) print(ctx context.Context, state *scratch.State) (err error) {
-	var line []jsonline.Word
 	state.Keys([]byte{kv.SpaceData}, func(key []byte) bool {
-		if _, name, _ := command.UserKeyOf(kv.Op{Key: key}); !e.matches(name) {
-			return true
+		if key[0] != kv.SpaceData {
+			return false
 		}
 		e.Keys++
 		command.ExportKey(state, key, func(words [][]byte) {
-			line = line[:0]
-			for _, word := range words {
-				line = append(line, jsonline.Word(word))
-			}
 			if err = cmp.Or(err, state.Err, ctx.Err()); err == nil {
-				err = e.lines.Write(line)
+				err = e.lines.Write(jsonWords(words))
 			}
 		})
 		return err == nil

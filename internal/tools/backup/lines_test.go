@@ -75,12 +75,12 @@ func expectLines(t *testing.T, options Options, dir, pattern string, want ...str
 	}
 }
 
-func TestAnExportFinishesTransfersAndLeavesOutWhatHadRunOut(t *testing.T) {
+func TestAnExportListsTransfersAsPendingAndLeavesOutWhatHadRunOut(t *testing.T) {
 	h := handMade{t, [2]*kv.Memory{kv.NewMemory(), kv.NewMemory()}}
 	h.run("SET {a}:coins 1111", "HSET {b}:items sword 2 rental 1 lease 1", "SET {b}:\x00\xff \xfe PXAT 2001", "SET {a}:bonus:coins 5 PXAT 2000",
 		"HPEXPIREAT {b}:items 2000 FIELDS 1 rental", "HPEXPIREAT {b}:items 2001 FIELDS 1 lease", "SET {gone}:coins 5", "TAGERASE {gone}")
 	buy := func(item string, price int) {
-		h.run(fmt.Sprintf("TRANSFER {a} order-%d NOWAIT 4 GIVE {a}:coins {b}:coins %[1]d 5 HGIVE {b}:items {a}:items %s 1", price, item))
+		h.run(fmt.Sprintf("TRANSFER {a} order-%d NOWAIT 4 GIVE {a}:coins {b}:coins %[1]d 5 HGIVE {b}:items {a}:items %s 1 5 XADD {a}:ledger * order %[1]d", price, item))
 	}
 	buy("sword", 1)
 	h.deliverNewest(1)
@@ -90,10 +90,17 @@ func TestAnExportFinishesTransfersAndLeavesOutWhatHadRunOut(t *testing.T) {
 	buy("sword", 1000) // The last one has gone by then.
 
 	dir := h.backUp(func(*Manifest) {})
-	coins := []string{`["SET","{a}:coins","1010"]`, `["SET","{b}:coins","101"]`}
+	coins := []string{`["SET","{a}:coins","0"]`, `["SET","{b}:coins","1"]`, `["PENDING","{a}:coins","order-10","REFUSED","INCRBY","10"]`,
+		`["PENDING","{a}:coins","order-100","TAKEN","INCRBY","100"]`, `["PENDING","{a}:coins","order-1000","TAKEN","INCRBY","1000"]`}
 	expectLines(t, Options{}, dir, "*:coins", coins...)
-	expectLines(t, Options{}, dir, "*", append(coins, `["HSET","{a}:items","sword","2"]`,
-		`["HSET","{b}:items","sword","0","lease","1"]`, `["HPEXPIREAT","{b}:items","2001","FIELDS","1","lease"]`,
+	expectLines(t, Options{}, dir, "*:ledger")
+	var homes strings.Builder
+	const delivered = `["PENDING","{a}","order-1","DELIVERED","TRANSFER","4 GIVE {a}:coins {b}:coins 1 5 HGIVE {b}:items {a}:items sword 1 5 XADD {a}:ledger * order 1"]`
+	if _, err := Export(t.Context(), Options{}, dir, "{a}", &homes); err != nil || strings.Count(homes.String(), "\n") != 4 || !strings.Contains(homes.String(), delivered) {
+		t.Errorf("got %v and\n%s", err, &homes)
+	}
+	expectLines(t, Options{}, dir, "*:*", append(coins, `["PENDING","{a}:items","order-1","DELIVERED","HINCRBY","sword","1"]`,
+		`["HSET","{b}:items","sword","1","lease","1"]`, `["HPEXPIREAT","{b}:items","2001","FIELDS","1","lease"]`,
 		`["SET",{"base64":"e2J9OgD/"},{"base64":"/g=="}]`, `["PEXPIREAT",{"base64":"e2J9OgD/"},"2001"]`)...)
 
 	key, _ := age.GenerateHybridIdentity()

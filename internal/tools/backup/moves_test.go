@@ -1,8 +1,10 @@
 package backup_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -93,12 +95,29 @@ func TestBackupsAndAnArchiveGoThroughSplitsAndMerges(t *testing.T) {
 		var lines strings.Builder
 		exported, err := backup.Export(clustertest.Context(t), options, from.dir, "*", &lines)
 		must(t, err)
-		for n := range traders {
-			has, err := fresh.store.Get(clustertest.Context(t), wallet(n))
-			must(t, err)
-			if line := fmt.Sprintf(`["SET",%q,%q]`, wallet(n), has); strings.Count(lines.String(), line) != 1 || exported.Keys != int64(keys) {
-				t.Errorf("export %d has %d keys of %d, and should have %s once", i, exported.Keys, keys, line)
+		// The restore has finished the pending transfers, which only adds their goods to wallets. Both totals are exact.
+		wallets, inFlight := map[string]int64{}, int64(0)
+		for line := range strings.Lines(lines.String()) {
+			var words []any
+			must(t, json.Unmarshal([]byte(line), &words))
+			amount, _ := strconv.ParseInt(fmt.Sprint(words[len(words)-1]), 10, 64)
+			if words[0] == "PENDING" {
+				inFlight += amount
+			} else if words[0] == "SET" {
+				wallets[fmt.Sprint(words[1])] += amount
 			}
+		}
+		total := inFlight
+		for n := range traders {
+			has, err := fresh.store.GetInt(clustertest.Context(t), wallet(n))
+			must(t, err)
+			total += wallets[wallet(n)]
+			if has < wallets[wallet(n)] {
+				t.Errorf("export %d has %d in %s, and the restore %d", i, wallets[wallet(n)], wallet(n), has)
+			}
+		}
+		if total != traders*each || exported.Keys != int64(keys) {
+			t.Errorf("export %d has %d keys of %d, and %d coins, of which %d are in flight", i, exported.Keys, keys, total, inFlight)
 		}
 		fresh.KillAll()
 	}

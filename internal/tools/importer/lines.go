@@ -91,6 +91,10 @@ func spoolLines(ctx context.Context, lines io.Reader, sorted *spool) error {
 			return badLine(number, err)
 		}
 		words := []string{strings.ToUpper(string(line[0]))}
+		if words[0] == "PENDING" {
+			return badLine(number, fmt.Errorf("the transfer %.100q was under way, so its goods are in no key; restore the backup, "+
+				"which finishes it, or export one that was taken with the writers stopped", line[2]))
+		}
 		for _, word := range line[2:] {
 			words = append(words, string(word))
 		}

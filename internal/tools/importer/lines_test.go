@@ -85,3 +85,12 @@ func TestAFileThatIsCutShortOrDamagedIsRefusedWithTheCause(t *testing.T) {
 		t.Errorf("a whole export gives %+v and %v", result, err)
 	}
 }
+
+func TestAnExportWithGoodsInFlightIsRefused(t *testing.T) {
+	s := newSides(t)
+	lines := `["SET","{a}coins","90"] ["PENDING","{a}coins","gift-1","TAKEN","INCRBY","10"]`
+	if _, err := Load(t.Context(), s.Options, strings.NewReader(lines)); !isFinal(err) || !strings.Contains(err.Error(), `"gift-1" was under way`) {
+		t.Errorf("got %v", err)
+	}
+	s.expectInPicket(nil)
+}
