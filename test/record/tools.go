@@ -68,7 +68,7 @@ func printedFeed(dir string, all []*entry, quietFrom int64) {
 }
 
 // exports checks that each file export-FROM-TO.jsonl shows one instant between those times, in milliseconds.
-// Keys that have a deadline are left aside. Traders are checked by their total, since an export finishes their transfers.
+// Keys that have a deadline are left aside. Traders are checked by their total, which includes the goods of PENDING lines.
 func exports(dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "export-*.jsonl"))
 	for _, path := range paths {
@@ -78,9 +78,13 @@ func exports(dir string) {
 		for t := range hist {
 			tags[t] = &run{}
 		}
+		total := map[string]int64{}
 		lines(path, func(b []byte) {
 			var w W
-			json.Unmarshal(b, &w)
+			if json.Unmarshal(b, &w); w[0] == "PENDING" {
+				addInFlight(total, w)
+				return
+			}
 			for i := range w {
 				w[i] = short(w[i])
 			}
@@ -90,7 +94,6 @@ func exports(dir string) {
 		})
 		after, before := from*1e6, to*1e6
 		var newest, oldest *version
-		total := map[string]int64{}
 		for t, m := range tags {
 			if t[0] == 'e' {
 				for k, n := range goods(m.st) {
@@ -141,6 +144,22 @@ func exports(dir string) {
 				bad("a backup made or lost goods", filepath.Base(path), k, n, len(total))
 				break
 			}
+		}
+	}
+}
+
+// addInFlight counts a PENDING line. A delivered transfer has spent its fee, and has yet to write its ledger line.
+func addInFlight(total map[string]int64, w W) {
+	switch w[4] {
+	case "INCRBY":
+		total["coins"] += atoi(w[5])
+	case "HINCRBY":
+		total[w[5]] += atoi(w[6])
+	case "HSET", "SADD":
+		total[w[5]]++
+	case "TRANSFER":
+		if w[3] == "DELIVERED" && strings.Contains(w[5], "SPEND") {
+			total["coins"]++
 		}
 	}
 }
