@@ -31,6 +31,7 @@ type restoreCommand struct {
 	Parallel  int            `default:"4" help:"Chains to fill at a time."`
 	Partial   bool           `help:"Accept a partial backup, and leave the chains that it lacks sealed. With --tag or --chain, accept an incomplete list of transfers, and open the chain though others are lost. The exit code is then 3."`
 	Empty     []view.ChainID `xor:"part" placeholder:"N" help:"With --partial, have these chains, which the backup lacks, serve as empty ones. Their TXNs' request IDs can then be applied again."`
+	replacedFlags
 }
 
 func (c *restoreCommand) Help() string {
@@ -118,11 +119,12 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 			return backup.RestoreChain(ctx, o, c.Location, *c.Chain, c.Erase)
 		}
 		o.Listed = func(m *backup.Mended) {
-			listed = fmt.Sprint(m.Crossings, m.Unlisted, m.Back, m.StillUndone)
-			if printCrossings(m); !c.Check && !m.CutAt.IsZero() {
+			listed = fmt.Sprint(m.Writes, m.Crossings, m.Unlisted, m.Back, m.StillUndone)
+			if printUndoneByTag(m); !c.Check && !m.CutAt.IsZero() {
 				fmt.Printf("Should this run be interrupted, run it again with --to %s, since a newer cut may hide transfers.\n", m.CutAt.UTC().Format(time.RFC3339Nano))
 			}
 		}
+		o.SaveReplaced = c.saver()
 		return backup.RestoreTag(ctx, o, c.Location, c.Tag)
 	})
 	if err != nil {
@@ -137,11 +139,11 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 		printFunctions(m)
 	} else {
 		fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(m.AsOf))
-		if listed != fmt.Sprint(m.Crossings, m.Unlisted, m.Back, m.StillUndone) {
+		if listed != fmt.Sprint(m.Writes, m.Crossings, m.Unlisted, m.Back, m.StillUndone) {
 			if listed != "" {
 				fmt.Println("The list has changed meanwhile, and this one takes its place.")
 			}
-			printCrossings(m)
+			printUndoneByTag(m)
 		}
 	}
 	printSeals(m)

@@ -55,6 +55,8 @@ type Options struct {
 	// at its very end cannot be asked again. The first is for a whole cluster, or Check, and the second for a lost chain or a tag.
 	Revived func(tags []string, unlisted error)
 	Listed  func(*Mended)
+	// SaveReplaced, if set, must put a tag's present keys on disk, before its restore. A second call takes the place of the first.
+	SaveReplaced func(lines []byte) error
 	// Progress, if set, is called from many goroutines.
 	Progress func(Progress)
 }

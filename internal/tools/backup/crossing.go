@@ -69,6 +69,8 @@ type Mended struct {
 	Waits bool
 	// Opened are the chains that had waited for this one. StillSealed are others whose restore is unfinished.
 	Opened, StillSealed []view.ChainID
+	// Writes are what the restore of a tag undoes, beside its Crossings.
+	Writes UndoneWrites
 	// Doubt says why the archive may once have gone further.
 	Doubt error
 }

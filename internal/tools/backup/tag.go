@@ -53,6 +53,12 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 			return nil, unchanged(fmt.Errorf("%s was not restored: %w", key, err))
 		}
 	}
+	var live *liveTag
+	if options.SaveReplaced != nil && !options.DryRun && !sealed {
+		if live, err = c.readLiveTag(ctx, tag, h.requestID); err != nil {
+			return nil, unchanged(fmt.Errorf("reading the keys that would be replaced: %w; to go on with no copy of them, give --no-save", err))
+		}
+	}
 	err = h.readArchive(ctx, s)
 	if err == nil && s.Settings.Cluster != c.settings.Cluster {
 		err = errOtherCluster
@@ -63,6 +69,9 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	if readAll && !sealed {
 		err = h.readOthers(ctx, s, c)
 	}
+	if err != nil && !readAll {
+		err = fmt.Errorf("%w; so the TXNs and other writes that are undone cannot all be named either", err)
+	}
 	if err := h.tolerate(err, options); err != nil {
 		return nil, unchanged(err)
 	}
@@ -70,6 +79,9 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 		return nil, unchanged(fmt.Errorf("%s was not restored: %w", key, err))
 	} else if err != nil {
 		return nil, unchanged(fmt.Errorf("asking whether %s has been erased: %w", key, err))
+	}
+	if err := live.saveBefore(ctx, c); err != nil {
+		return nil, unchanged(fmt.Errorf("saving the keys of %s: %w", key, err))
 	}
 	if !options.DryRun {
 		err := h.report(ctx, c)
@@ -107,12 +119,16 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	} else if err != nil {
 		return nil, fmt.Errorf("%w; %s may or may not be restored, and may be closed to clients; run this again with --to %s", err, key, formatTime(h.AsOf))
 	}
+	unsaved := live.saveAfter(ctx, c)
 	if readAll { // More may have crossed meanwhile, or have been restored.
 		if h.Unlisted = h.trace(ctx, s, c); h.Unlisted == nil {
 			h.Unlisted = h.readOthers(ctx, s, c)
 		}
 		h.Unlisted = cmp.Or(h.Unlisted, h.report(ctx, c), h.keepListings(ctx, c))
 		h.readRuns(ctx, s, options.To.IsZero())
+	}
+	if unsaved != nil {
+		h.Unlisted = errors.Join(h.Unlisted, unsaved)
 	}
 	return &h.Mended, nil
 }
@@ -170,7 +186,7 @@ func restoreOf(tag []byte) string { return kv.HashTag(tag).Backup() }
 
 func isRestoreOf(tag []byte, name string) bool { return strings.HasPrefix(name, restoreOf(tag)) }
 
-// tagHistory finds a tag's transfers in its chains' entries, from the cut up to the restore.
+// tagHistory finds a tag's writes and transfers in its chains' entries, from the cut up to the restore.
 type tagHistory struct {
 	Mended
 	stay                            // in the chain that has the tag, as far as has been read
@@ -209,10 +225,12 @@ func (h *tagHistory) note(effects kv.Batch) error {
 	}
 	if slot, run, found := command.RestoredSlotIn(effects); found && slot == command.SlotOfTag(h.tag) {
 		h.runsSince = append(h.runsSince, run)
+		h.Writes.noteRestore()
 		for i := range h.Crossings {
 			h.Crossings[i].SameRestored = true
 		}
 	}
+	h.Writes.note(effects, h.tag)
 	// One that began after the cut and was refunded has moved nothing.
 	if s, found := command.SettlementIn(effects); found && !(s.Refunded && s.Number > h.lastBefore) {
 		if parcel, known := command.ParcelIn(h.excerpt.State(), s.Number); known && bytes.Equal(parcel.HomeTag(), h.tag) {
