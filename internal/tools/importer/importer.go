@@ -297,7 +297,6 @@ type run struct {
 	checkpoint *checkpoint
 	total      int64
 	room       *room
-	sortedSets sortedSetSupport
 	picket     *picketReader
 }
 

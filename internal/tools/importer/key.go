@@ -50,9 +50,6 @@ func (r *run) copyKey(interrupted context.Context, s *shard, p *place, first beg
 // writeKey takes a key's name in the source, and either its contents or why there are none.
 func (r *run) writeKey(interrupted context.Context, key string, c *contents, err error) (outcome, error) {
 	ctx := context.WithoutCancel(interrupted)
-	if err == nil {
-		err = r.sortedSets.check(ctx, r.Target, c)
-	}
 	if err == nil && r.Replace {
 		err = r.saveHeld(ctx, c)
 	}

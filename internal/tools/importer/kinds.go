@@ -2,12 +2,10 @@ package importer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/redis/rueidis"
 
@@ -91,32 +89,6 @@ func heldMembers(target *client.Client, ctx context.Context, key string) (map[st
 		held[name] = ""
 	}
 	return held, err
-}
-
-// sortedSetSupport asks the target once whether it takes sorted sets. If not, they are left out, and the other keys still go in.
-type sortedSetSupport struct {
-	mu      sync.Mutex
-	known   bool
-	refusal error
-}
-
-// check passes any other type.
-func (s *sortedSetSupport) check(ctx context.Context, target *client.Client, c *contents) error {
-	if c.kind != collectionKinds["zset"] {
-		return nil
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.known {
-		err := commit(ctx, target, client.NewTxn().Do("ZREMRANGEBYRANK", c.key, "1", "0")) // That range is empty.
-		if errors.Is(err, client.ErrInvalid) {
-			s.refusal = unfit("is of type zset, which Picket takes only from format 9 on; run `picket upgrade`, and import again")
-		} else if err != nil && !errors.Is(err, client.ErrWrongType) {
-			return err
-		}
-		s.known = true
-	}
-	return s.refusal
 }
 
 func (c *contents) addScores(pairs []string) error {

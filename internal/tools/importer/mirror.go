@@ -19,14 +19,13 @@ import (
 // so it does not matter how often a key is given to it, or what has become of an earlier try.
 type mirror struct {
 	*Options
-	room       *room
-	ledger     *ledger
-	source     *source
-	picket     *shard
-	touches    *touches
-	pass       uint64
-	sortedSets sortedSetSupport
-	scripts    scriptSupport
+	room    *room
+	ledger  *ledger
+	source  *source
+	picket  *shard
+	touches *touches
+	pass    uint64
+	scripts scriptSupport
 	// noteStranger is called for each key that both sides have, and the ledger does not.
 	noteStranger func()
 }
@@ -146,9 +145,6 @@ func (m *mirror) compare(ctx context.Context, c *chore, p *place, inSource, inPi
 		err = wanted.rename(c.name)
 	} else if err != errVanished && !errors.As(err, new(unfit)) {
 		return sourceError{fmt.Errorf("reading %.100q: %w", inSource.key, err)}
-	}
-	if err == nil {
-		err = m.sortedSets.check(ctx, m.Target, wanted)
 	}
 	reason, isUnfit := errors.AsType[unfit](err)
 	if isUnfit && err != errRetyped || err == errVanished {
