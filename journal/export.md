@@ -2,17 +2,20 @@
 
 **Problem.** A backup is an exact cut, but only a cluster could read it. And a sum over its wallets is short by the transfers that were under way.
 
-**Decision.** `picket export` prints the keys as a cluster would hold them if it were restored at the instant of the cut. [docs/import.md](../docs/import.md#exporting-a-backup) is its guide. The options are reasoned, and only the chosen ones were built.
+**Decision.** `picket export` prints the keys as they were at the cut, and then the transfers that were under way, as pending. [docs/import.md](../docs/import.md#exporting-a-backup) is its guide. The options are reasoned, and only the chosen ones were built.
 
 ## Transfers under way
 
 | | |
 |---|---|
-| Print them as lines of another kind | every reader must know of them, or is silently short; and an import could not take them |
-| Refund the undelivered, and pay out the delivered | the total is right, but players differ from a restore of the same cut |
-| **Deliver and settle them, with the nodes' own code** | Chosen. Their tags' keys are held back in one table, whatever their chain, and are printed last |
+| Deliver and settle them, with the nodes' own code | Chosen at first, since totals were then exact with no more ado. It was wrong: see below |
+| Refund the undelivered, and pay out the delivered | the total is right, but a refund is an invented outcome too |
+| Finish them, but leave out or mark their ledger lines | the wallets would still show a sale that the cluster refused |
+| **Print them as lines of another kind** | Chosen. It had been rejected because every reader must know of them, or is short. The command says so, and an import refuses them |
 
-Where two such transfers want the same last unit, the older gets it. A cluster might choose the other.
+The first design invented history. With twelve buyers of a small drop, each of five runs of ten backups had 17 to 31 ledger lines under IDs that the cluster never wrote.
+Six lines in all were of sales whose buyers got `REFUSED`: where two transfers want the same last unit, a cluster may choose the other one.
+Now nothing is run. A transfer's goods are those that its settlement would add at home, which follows from its steps and its recorded outcome. The table that held back their keys is gone.
 
 ## Time, and erased players
 
@@ -21,7 +24,7 @@ Deadlines are judged at the cut, so an export gives the same lines on any day. A
 ## Memory
 
 An archive is a snapshot and then changes, so a chain must be put together somewhere. Merging the changes into the streamed snapshot would need less disk, but format 1's rows are in another order,
-and expiry and transfers need lookups. So one chain at a time goes into a temporary Pebble table, with only the keys that match.
+and expiry needs lookups. So one chain at a time goes into a temporary Pebble table, with only the keys that match.
 
 ## Measured
 
@@ -29,6 +32,8 @@ One run on three shared cores: a million keys in one chain took 18 s and 113 MB,
 Of 16 ways to save a small file, 11 were read rightly, and four that are not JSON lines were refused with the line's number. An empty file failed on a missing checkpoint, which is mended.
 
 ## Independent testing
+
+This was of the first design, and checked only the totals.
 
 32 connections sent 62,601 gifts and swaps among 24 players, of which a quarter were refused. Three nodes were killed or paused in turn, and once killed together.
 Nine backups each caught 23 to 61 transfers under way. Every export had exactly the 24,000 coins, with and without `--match`, and every whole one had the 48 items.

@@ -4,6 +4,8 @@
 
 **Decision.** `--follow` hears *which* keys change, through `CLIENT TRACKING ON BCAST`. It reads each on both sides, and writes the difference. [docs/import.md](../docs/import.md#following-a-live-redis) is its guide.
 
+The proofs of a source, the quiet time and the roll call of replicas, which this entry tells of, have been [replaced](import-runs.md).
+
 ## How to hear of changes (reasoned; only the last was built)
 
 | | For | Against |

@@ -39,7 +39,7 @@ These details lie behind [If it stops](../docs/import.md#if-it-stops).
   load balancer, if the nodes keep a feed.
 - At most 256 of the keys under way are over 32 KiB. Each key is written by a TXN, whose request ID takes room until
   `request-retention` has passed.
-- The import uses no `CONFIG`, `PSYNC`, `MONITOR` or keyspace notifications, which is why managed services allow it.
+- The import needs no `CONFIG`, `PSYNC`, `MONITOR` or keyspace notifications, which is why managed services allow it.
 
 The tests run against Redis 7.0, alone and as a cluster. That has no deadlines for fields, so those are tested with
 another Picket as the source.

@@ -13,3 +13,4 @@ Scripts: `sieve_running_follower_deletes_dropped_slot`. **Fixed.**
 - **Cost.** After a reshard, a new epoch or `CONFIG RESETSTAT` in a cluster, a write to any imported key needs `--same-source`; before, only one to a moved key did. Failovers need none, as was shown with six nodes of Redis 7.0 and of Valkey 9.1.
   Each batch of reads from a cluster has two more requests. A first copy of 30,000 keys took 2.47 s before and 2.45 s after, in one run of each.
 - **What is left.** Redis 6 counts no `SETSLOT`, so there a move with no key and no new epoch leaves no trace. Nor does one between two looks whose masters have all been replaced since. A folder of `07516e4a` has no slots or epochs, so it now [proves nothing](sluice_older_folder_misses_added_slot.md).
+- **Since then** [the proofs have been deleted](../import-runs.md), which closes what was left. `TestAnyMishapEndsTheRunAndTheNextOneAsks` takes the place of the tests above.

@@ -10,3 +10,4 @@ Scripts: `weir_failover_amid_scale_out_deletes_keys`. **Fixed.**
 - **Cost.** After a failover, the keys must be proved if a master with no slots is silent, or has ever taken part in a move. Each look has one more request, and each silent node delays that proof by up to 0.6 s.
 - **What is left.** Between two looks, a giver that dies after it has migrated keys to a server that is then outside the cluster, has restarted, or is an excused node that is silent too. No server that can be asked has a trace of that.
   [A later fix](hasp_move_met_in_read_is_forgotten.md) refuses where a master with no slots has restarted or left.
+- **Since then** [the proofs have been deleted](../import-runs.md), which closes what was left. `TestAnyMishapEndsTheRunAndTheNextOneAsks` takes the place of the tests above.

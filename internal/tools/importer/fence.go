@@ -56,8 +56,10 @@ func (f *fence) gap(ctx context.Context) (string, error) {
 	var group errgroup.Group
 	for i := range f.masters {
 		group.Go(func() (err error) {
-			gaps[i], err = f.masters[i].gap(ctx, f.source)
-			return err
+			if gaps[i], err = f.masters[i].gap(ctx, f.source); err != nil {
+				return fmt.Errorf("reading the source %s: %w", f.masters[i].addr, err)
+			}
+			return nil
 		})
 	}
 	err := group.Wait()

@@ -268,7 +268,7 @@ func (s *stint) confirm(ctx context.Context) error {
 	addr := s.source.shards[0].addr // Outside a cluster this is the user's. In one, the node that the user gave may be gone.
 	now, err := openSourceAt(ctx, s.Source, addr, s.source.nodes[addr])
 	if err != nil {
-		return err
+		return s.unreachable(err)
 	}
 	now.close()
 	if now.layout != s.source.layout {
