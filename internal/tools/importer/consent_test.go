@@ -176,3 +176,18 @@ func TestAnExpiryStopsNoPlainImport(t *testing.T) {
 	s.finish()
 	s.expectWallets("100")
 }
+
+// The file is as e1856781 wrote it, with its lineage.
+func TestAnEarlierReleasesCheckpointStillGuardsItsKeys(t *testing.T) {
+	s := newSides(t)
+	const old = `{"target":"picket","source":"db0\nredis-1:6379 5d1c [] \n","replace":false,"cursors":{"redis-1:6379":512},"copied":1,
+		"read":{"from":"","lineage":[{"process":"5d1c","addr":"redis-1:6379","stream":"9a","offset":0,"evicted":0}],"keys":2}}`
+	must(t, os.WriteFile(s.Dir+"/progress.json", []byte(old), 0o600))
+	s.run(s.redis, "SET a 1")
+	_, err := Run(t.Context(), s.Options)
+	s.idIn(err)
+	s.run(s.redis, "SET b 1")
+	if got := s.finish().Counts; got != (Counts{Copied: 2}) {
+		t.Errorf("the import came to %+v", got)
+	}
+}
