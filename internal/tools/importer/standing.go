@@ -62,7 +62,7 @@ func (s *shard) standingIn(replies []rueidis.RedisResult) (string, error) {
 		facts = append(facts, info["master_replid"])
 	}
 	for _, name := range upheavals {
-		facts = append(facts, parseFields(info["cmdstat_"+name])["calls"])
+		facts = append(facts, fmt.Sprint(integer(parseFields(info["cmdstat_"+name])["calls"]))) // A refused call makes a line with 0.
 	}
 	if s.inCluster {
 		nodes, _ := replies[len(replies)-1].ToString()

@@ -167,7 +167,7 @@ func TestASourceThatMayEvictIsRefused(t *testing.T) {
 	}
 }
 
-func TestANewReplicaEndsNoRun(t *testing.T) {
+func TestANewReplicaOrARefusedFlushEndsNoRun(t *testing.T) {
 	s := newSides(t, "--repl-diskless-sync-delay", "0")
 	s.run(s.redis, "SET wallet 1")
 	f := s.follow()
@@ -175,6 +175,11 @@ func TestANewReplicaEndsNoRun(t *testing.T) {
 	replica := s.startReplica("6381", "6380")
 	f.reach(Safe)
 	replica.ShutdownNoSave(t.Context())
+	s.setFence(fenceHeight)
+	if s.redis.FlushAll(t.Context()).Err() == nil {
+		t.Fatal("the fence lets a flush through")
+	}
+	s.setFence(0)
 	s.run(s.redis, "DEL wallet")
 	f.reach(Safe)
 	s.expectInPicket(nil)
