@@ -54,7 +54,13 @@ The mark of failed `SCAN`s stays, now on every master and only in memory. Withou
 One refusal and one command after each failover, restart or interruption under writes. No resharding during the move, and `noeviction` for its length.
 The fence stops writes to all of that Redis, also to databases that are not moved. A plain `--replace` reads each key in Picket first, to save it.
 
-LINES
+## Measured
+
+The package went from 6,153 lines to 5,330, and its tests from 3,192 to 2,362. A thousand had been expected to go; the fence, the list and the saved copies are new.
+
+A cluster of three masters and three replicas took about 40,000 increments and deletions of 3,000 keys, while a master was killed, 100 slots were moved, and the follower was killed.
+Each fault ended the run, each later run asked first and changed nothing, and `safe` came 0.09 s after the fence. Picket then had exactly Redis's keys.
+That was one run on Redis 7.0.15 and one on Valkey 9.1, on a busy machine. Each later run listed 1,900 to 2,700 slots, so under such traffic the list shows a lost slot only by its share of deletions.
 
 ## Not mended
 

@@ -52,7 +52,7 @@ func TestATagsRestoreNamesWhatItUndoesAndSavesTheKeys(t *testing.T) {
 	s.expectOutput(append(listed, "are saved in "+saves), "restore", dir, "--tag", "{ann}", "--save-to", saves)
 	s.expectNumber("{ann}coins", 100)
 	expectSaved(t, saves, `["SET","{ann}coins","5090"]`, `["XADD","{ann}ledger","1-1","coins","5000"]`, `["SET","{ann}visits","2"]`)
-	s.expectOutput([]string{"1 TXNs since the cut", "do not put it right twice"}, "restore", dir, "--tag", "{ann}", "--check")
+	s.expectOutput([]string{"1 TXNs since the cut", "do not put it right twice"}, "restore", dir, "--tag", "{ann}", "--no-save", "--save-to", saves+"/missing")
 }
 
 // The large tag is restored in many entries, under a seal.
