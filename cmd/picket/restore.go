@@ -119,13 +119,12 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 			return backup.RestoreChain(ctx, o, c.Location, *c.Chain, c.Erase)
 		}
 		o.Listed = func(m *backup.Mended) {
-			listed = fmt.Sprint(m.Writes, m.Crossings, m.Unlisted, m.Back, m.StillUndone)
-			if printUndoneByTag(m); !c.Check && !m.CutAt.IsZero() {
+			listed = fmt.Sprint(m.Crossings, m.Unlisted, m.Back, m.StillUndone)
+			if printCrossings(m); !c.Check && !m.CutAt.IsZero() {
 				fmt.Printf("Should this run be interrupted, run it again with --to %s, since a newer cut may hide transfers.\n", m.CutAt.UTC().Format(time.RFC3339Nano))
 			}
 		}
-		o.SaveReplaced = c.saver()
-		return backup.RestoreTag(ctx, o, c.Location, c.Tag)
+		return c.restoreTag(ctx, o)
 	})
 	if err != nil {
 		return err
@@ -139,11 +138,11 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 		printFunctions(m)
 	} else {
 		fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(m.AsOf))
-		if listed != fmt.Sprint(m.Writes, m.Crossings, m.Unlisted, m.Back, m.StillUndone) {
+		if listed != fmt.Sprint(m.Crossings, m.Unlisted, m.Back, m.StillUndone) {
 			if listed != "" {
 				fmt.Println("The list has changed meanwhile, and this one takes its place.")
 			}
-			printUndoneByTag(m)
+			printCrossings(m)
 		}
 	}
 	printSeals(m)

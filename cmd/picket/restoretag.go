@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -40,11 +41,36 @@ func (f replacedFlags) saver() func(lines []byte) error {
 	}
 }
 
-// printUndoneByTag lists all that the restore of a tag undoes.
-func printUndoneByTag(m *backup.Mended) {
+// restoreTag lists the writes that are undone before any change, and afterwards those that came meanwhile.
+func (c *restoreCommand) restoreTag(ctx context.Context, o backup.Options) (*backup.Mended, error) {
+	var shown backup.UndoneWrites
+	listTransfers := o.Listed
+	o.Listed = func(m *backup.Mended) {
+		printWrites(m.Writes, "since the cut")
+		shown = backup.UndoneWrites{Txns: m.Writes.Txns, Plain: maps.Clone(m.Writes.Plain)}
+		listTransfers(m)
+	}
+	o.SaveReplaced = c.saver()
+	m, err := backup.RestoreTag(ctx, o, c.Location, c.Tag)
+	if err != nil {
+		return nil, err
+	}
+	more := backup.UndoneWrites{Txns: m.Writes.Txns[len(shown.Txns):], Plain: map[string]int{}}
+	for key, count := range m.Writes.Plain {
+		if count > shown.Plain[key] {
+			more.Plain[key] = count - shown.Plain[key]
+		}
+	}
+	if len(more.Txns)+len(more.Plain) > 0 {
+		printWrites(more, "that this run had yet to list")
+	}
+	return m, nil
+}
+
+func printWrites(w backup.UndoneWrites, which string) {
 	const maxKeys = 10
-	fmt.Printf("%d TXNs since the cut are undone. Their IDs stay spent, so a repeat gets the first reply and applies nothing\n", len(m.Writes.Txns))
-	for _, txn := range m.Writes.Txns {
+	fmt.Printf("%d TXNs %s are undone. Their IDs stay spent, so a repeat gets the first reply and applies nothing\n", len(w.Txns), which)
+	for _, txn := range w.Txns {
 		ids := strings.Trim(fmt.Sprintf("%q", txn.IDs), "[]")
 		fmt.Printf("  %s: it changed %q", ids, txn.Keys[:min(len(txn.Keys), maxKeys)])
 		if len(txn.Keys) > maxKeys {
@@ -58,11 +84,10 @@ func printUndoneByTag(m *backup.Mended) {
 		}
 		fmt.Println()
 	}
-	if len(m.Writes.Plain) > 0 {
+	if len(w.Plain) > 0 {
 		fmt.Println("Changes with no request ID are undone too, such as plain commands and expiries:")
 	}
-	for _, key := range slices.Sorted(maps.Keys(m.Writes.Plain)) {
-		fmt.Printf("  %d of %q\n", m.Writes.Plain[key], key)
+	for _, key := range slices.Sorted(maps.Keys(w.Plain)) {
+		fmt.Printf("  %d of %q\n", w.Plain[key], key)
 	}
-	printCrossings(m)
 }

@@ -52,6 +52,8 @@ type Mended struct {
 	Erased    []string // the keys whose tags were erased before the chain opened
 	Crossings []Crossing
 	Unpaid    []Unpaid
+	// Writes are what the restore of a tag undoes, beside its Crossings.
+	Writes UndoneWrites
 	// Back is what other restores of the tag, made since the cut, had undone of the time before it.
 	// StillUndone is what its last restore before the cut undid. That is looked for only if no cut was named, or there has been a restore since.
 	Back, StillUndone Undone
@@ -69,8 +71,6 @@ type Mended struct {
 	Waits bool
 	// Opened are the chains that had waited for this one. StillSealed are others whose restore is unfinished.
 	Opened, StillSealed []view.ChainID
-	// Writes are what the restore of a tag undoes, beside its Crossings.
-	Writes UndoneWrites
 	// Doubt says why the archive may once have gone further.
 	Doubt error
 }
