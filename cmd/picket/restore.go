@@ -268,7 +268,7 @@ func printBlindSpots(spots []command.BlindSpot) {
 	if len(spots) == 0 {
 		return
 	}
-	fmt.Println("Some transfers' request IDs may be lost. So that none pays twice, a TRANSFER with an unknown ID that is no UUIDv7 gets IDEXPIRED, even a NEW one, if it has:")
+	fmt.Println("Some transfers' request IDs may be lost. So that none pays twice, a TRANSFER with an unknown ID gets IDEXPIRED, even a NEW one, if it has:")
 	for _, spot := range spots {
 		fmt.Printf("  its home in slots %v, and its other tag in slots %v", spot.Home, spot.Away)
 		if spot.Until != "" {

@@ -12,7 +12,7 @@ type chainTrustIDsCommand struct {
 }
 
 func (c *chainTrustIDsCommand) Help() string {
-	return "After a restore that could not list every transfer, some TRANSFERs get IDEXPIRED unless their ID is a UUIDv7. This ends that, in every chain. " +
+	return "After a restore that could not list every transfer, some TRANSFERs get IDEXPIRED even if they are new. This ends that, in every chain. " +
 		"Run it only once no program can still repeat a transfer from before the loss, since such a repeat would pay twice."
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 // A BlindSpot is a set of transfers whose request IDs a restore may have lost, while their away halves stand (B10).
-// The horizon refuses the UUIDv7s among those IDs. Any other ID says nothing of its age, so there a repeat looks just
-// like a new transfer, and both are refused.
+// There a repeat looks just like a new transfer, and both are refused. Not even a UUIDv7 tells them apart, since the
+// clock that made it may have been fast.
 type BlindSpot struct {
 	Home, Away view.Range
 	// Until, if it is set, names a restore of the away slots that would undo those halves, and so end the blind spot.
@@ -24,8 +24,11 @@ var blindField = []byte{'u'}
 
 const blindSpotLen = 1 + 4*2 // without its Until
 
-var errBlindSpot = errors.New("IDEXPIRED a restore has lost request IDs of transfers between these slots, so this one may have been applied; " +
-	"give new transfers a UUIDv7 until the operator has run `picket chain trust-ids`")
+// blindSpotMark starts errBlindSpot in every release, so it finds the refusals that earlier ones have stored.
+const blindSpotMark = "IDEXPIRED a restore has lost request IDs of transfers "
+
+var errBlindSpot = errors.New(blindSpotMark + "between these slots, so this one may have been applied; " +
+	"no new transfer between them runs until the operator has run `picket chain trust-ids`")
 
 // BlindSpotRows returns the effects that add some to those that a chain has.
 func BlindSpotRows(spots []BlindSpot) (rows kv.Batch) {
@@ -81,9 +84,7 @@ func eachBlindField(state kv.Reader, yield func(field []byte) bool) {
 
 // mayHaveLostID is for a transfer whose ID has no receipt.
 func (x *execution) mayHaveLostID(t *transfer) (lost bool) {
-	if t.receiptKey[0] == kv.SpaceTimed {
-		return false
-	} else if _, hasAny := x.state.Get(horizonKey, blindField); !hasAny {
+	if _, hasAny := x.state.Get(horizonKey, blindField); !hasAny {
 		return false
 	}
 	eachBlindField(x.state, func(field []byte) bool {

@@ -1,11 +1,11 @@
 package command
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/google/uuid"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
@@ -38,7 +38,7 @@ func TestABlindSpotRefusesOnlyTheIDsThatItMayHaveLost(t *testing.T) {
 	expect("-IDEXPIRED", "a", "b", "lost", 1)
 	expect("-IDEXPIRED", "c", "a", "lost", 1)
 	expect("+PENDING", "a", "b", "known", 1)
-	expect("+PENDING", "a", "b", uuid.Must(uuid.NewV7()).String(), 1)
+	expect("-IDEXPIRED", "a", "b", idAt(time.Now().Add(50*time.Second)), 1) // A fast clock's ID may be older than it looks.
 	expect("+PENDING", "a", "c", "another-away", 1)
 	expect("+PENDING", "c", "b", "another-home", 1)
 
@@ -52,4 +52,13 @@ func TestABlindSpotRefusesOnlyTheIDsThatItMayHaveLost(t *testing.T) {
 	expect("+PENDING", "a", "b", "new", 1)
 	expect("-IDEXPIRED", "a", "b", "lost", 1)
 	expect("-IDEXPIRED", "a", "b", "lost", 2) // "IDREUSED refused" would invite the caller to pay under another ID.
+}
+
+// "IDREUSED refused" would invite the caller to pay under another ID.
+func TestAnEarlierReleasesRefusalInABlindSpotStaysInDoubt(t *testing.T) {
+	stored := errors.New("IDEXPIRED a restore has lost request IDs of transfers between these slots, so this one may have been applied; " +
+		"give new transfers a UUIDv7 until the operator has run `picket chain trust-ids`")
+	if err := transferReceipt(make([]byte, digestLen), failure(stored), markOfTag([]byte("a")).field()).reused(); err != errBlindSpot {
+		t.Errorf("other steps under its ID get %v", err)
+	}
 }

@@ -254,10 +254,11 @@ func (r receipt) isRefusal() bool {
 
 // unknownOutcome returns the stored error of a transfer that may or may not have moved goods, or else nil.
 func (r receipt) unknownOutcome() error {
-	for _, err := range [...]error{errOutcomeLost, errBlindSpot, errDeliveredBefore} {
-		if r.first().is(failure(err)) {
-			return err
-		}
+	switch first := r.first(); {
+	case first.is(failure(errOutcomeLost)):
+		return errOutcomeLost
+	case first.kind == resultError && bytes.HasPrefix(first.text, []byte(blindSpotMark)):
+		return errBlindSpot
 	}
 	return nil
 }

@@ -34,7 +34,6 @@ import (
 //	                              's' one of those      the key patterns of the tenant whose receipt that is: see scope.go
 //	                              'a' digest(8)         a pointer to the receipt that has turned those steps away: see borrowed.go
 //	't' UUIDv7(16) slot(2)        the same five
-//	't' time(6) hash(10) slot(2)  (empty)               a delivery whose UUIDv7 was ahead of the time: see fastids.go
 //	'c' 'c'                       (empty)               a stamp(8), and the kv key that the recount has got to (E5)
 //	'c' 'e'                       a kv key and an item  how much of it pending transfers have taken
 //	                              0 hash(16) part(1)    the serial of a pending part of a transfer with payees (T9)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -64,4 +66,10 @@ func TestOutcomeTellsHowATransferEndsAfterARestore(t *testing.T) {
 		p.home.state.Apply(RaiseHorizon(p.home.state, p.home.now.Time()))
 		p.home.want("OUTCOME {a} "+id, said(errIDExpired))
 	}
+}
+
+func idAt(at time.Time) string {
+	id, stamp := uuid.Must(uuid.NewV7()), oldestKept(at)
+	copy(id[:], stamp[1:])
+	return id.String()
 }

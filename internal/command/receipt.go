@@ -23,7 +23,6 @@ import (
 //	zeros, pointer, field                                                 in place of one that is in another field
 //	zeros, scope, key patterns                                            beside a tenant's: see scope.go
 //	zeros, trace, a transfer                                              under no client's ID: see inner.go
-//	zeros, fast ID, a delivery                                            likewise: see fastids.go
 //
 // The outcome is each step's packed result, or else one error, or a transfer's status. The marks are those of its owners:
 // see claim.go. A release of format 8 reads all but the last four forms. It wrote marks only for the tags in a TXN's steps,
@@ -37,7 +36,6 @@ const (
 	receiptPointer = 0xfd
 	receiptScope   = 0xfc
 	receiptTrace   = 0xfb
-	receiptFastID  = 0xfa
 )
 
 const pointerSize = digestLen + 1 + maxUseField
@@ -91,10 +89,10 @@ func (r receipt) pointsTo() []byte {
 	return r[digestLen+1:]
 }
 
-// isReceipt reports whether the Op stores one, and not merely a pointer, a scope, a trace or the row of a fast ID.
+// isReceipt reports whether the Op stores one, and not merely a pointer, a scope or a trace.
 func isReceipt(op kv.Op) bool {
 	return op.Kind == kv.Put && (op.Key[0] == kv.SpaceReceipt || op.Key[0] == kv.SpaceTimed) && !bytes.Equal(op.Key, catalogKey) &&
-		receipt(op.Value).pointsTo() == nil && !receipt(op.Value).isScope() && !receipt(op.Value).isTrace() && op.Value[digestLen] != receiptFastID
+		receipt(op.Value).pointsTo() == nil && !receipt(op.Value).isScope() && !receipt(op.Value).isTrace()
 }
 
 // marks returns those of its owners, packed.

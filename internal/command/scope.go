@@ -58,12 +58,8 @@ func (x *execution) cannotKeepScope() bool {
 
 // concerns reports whether a use of the claim's ID with other steps has spent the ID for the claim.
 func (x *execution) concerns(c *claim, u use) bool {
-	return c.isSpentBy(x.scopeOf(c.receiptKey, u), x.user.Keys())
-}
-
-// isSpentBy takes the scope of an earlier use by one of the claim's owners, and the scope of the claim's user.
-func (c *claim) isSpentBy(earlier, own *acl.Keys) bool {
-	return earlier == nil || c.namesWritable(earlier) || earlier.String() == own.String()
+	scope := x.scopeOf(c.receiptKey, u)
+	return scope == nil || c.namesWritable(scope) || scope.String() == x.user.Keys().String()
 }
 
 func (c *claim) namesWritable(scope *acl.Keys) bool {

@@ -205,7 +205,7 @@ func (x *execution) deliver(t *transfer) result {
 		return failure(settledAs(x.state, route, t))
 	}
 	if !decided {
-		first := x.runHalf(func() error { return x.runAwayOnce(t) }, outcomeDone)
+		first := x.runHalf(func() error { return x.runAway(t) }, outcomeDone)
 		if first.is(failure(ErrInEscrow)) { // The courier will try again.
 			return first
 		}

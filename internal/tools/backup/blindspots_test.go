@@ -140,9 +140,7 @@ func TestATransferThatLeftNoTraceIsNotPaidTwice(t *testing.T) {
 
 	ctx = clustertest.Context(t)
 	s.expectIDLost(sent)
-	eventually(t, "a transfer is taken before its UUIDv7 is too old", func() bool {
-		return s.store.StartTransfer(ctx, client.NewTransfer(bobs).Give(bobs, "{a}tips", 1)) == nil
-	})
+	s.expectIDLost(client.NewTransfer(bobs).Give(bobs, "{a}tips", 1))
 	must(t, s.store.Transfer(ctx, gift("from a home that was not lost", anns, bobs, 1)))
 	s.reshape(4, func() {})
 	s.expectIDLost(gift("from a home that has moved", "{c}coins", anns, 1))
