@@ -345,6 +345,13 @@ func TestABackupOfASplitThatNoManagerEndsLacksAnErasedPlayer(t *testing.T) {
 	_, err = store.EraseTag(clustertest.Context(t), erased)
 	must(t, err)
 	backup := t.TempDir()
+	expectRefusal(t, "a split or merge has stalled", "backup", backup, "--managers", managers(c))
+	if files, _ := os.ReadDir(backup); len(files) > 0 {
+		t.Errorf("the refused backup has written %v", files)
+	}
+	for _, manager := range c.Managers()[1:] {
+		must(t, manager.Start())
+	}
 	picket(t, c, "backup", backup)
 	if paths := filesWith(backup, secret); len(paths) > 0 {
 		t.Errorf("the erased data is in %v", paths)

@@ -201,9 +201,6 @@ func (r receipt) struckOut(tombstone func(key []byte) uint64) bool {
 // It leaves out the rows that an ended move has left to drop, since no erasure reaches them (S8).
 // The zero Redactor is ready for the first rows.
 type Redactor struct {
-	// Acquired is a move whose target is known to have the slots, though the managers may not have ended it.
-	Acquired view.Move
-
 	tombstones map[string]uint64
 	tenure     view.Tenure
 }
@@ -213,8 +210,7 @@ func (r *Redactor) Redact(rows kv.Batch) kv.Batch {
 	if t, found := kv.TenureIn(rows); found {
 		r.tenure = t
 	}
-	ended := r.tenure.Leftover && r.tenure.Stage == view.Idle
-	if ended || r.Acquired != (view.Move{}) && r.tenure.StageOf(r.Acquired) == view.Released {
+	if r.tenure.Leftover && r.tenure.Stage == view.Idle {
 		rows = withoutOtherSlots(rows, r.tenure.Slots)
 	}
 	for op := range rows.Ops() {

@@ -44,8 +44,6 @@ type followed struct {
 	dropped bool
 	// mayHaveErased says that the changes have an erasure, or a step of a move. The snapshot's rows may have been erased elsewhere then.
 	mayHaveErased bool
-	// released is the move, if any, whose rows the snapshot has although the chain had given them up.
-	released view.Move
 }
 
 func newFollower(c *cluster, s *storage) *follower {
@@ -99,29 +97,13 @@ func (f *follower) needSnapshots() []view.ChainID {
 	})
 }
 
-// copyAdmitted takes those snapshots. In a backup, that of a new chain's source may
-// have an erased player's rows too, and is taken again if it can now do without them.
+// copyAdmitted takes those snapshots.
 func (f *follower) copyAdmitted(ctx context.Context) error {
 	err := eachChain(ctx, f.needSnapshots(), f.Parallel, f.renew)
-	if err == nil && f.firstCut {
-		sources := slices.DeleteFunc(f.active(), func(id view.ChainID) bool { return f.acquiredFrom(id) == view.Move{} })
-		err = eachChain(ctx, sources, f.Parallel, f.renew)
-	}
 	if errors.Is(err, errGone) {
 		return errors.New(err.Error()) // That is the end of this cut only.
 	}
 	return err
-}
-
-// acquiredFrom returns the move, if any, whose rows a chain's snapshot does not need, since the target's files have them.
-// Nor do an archive's later entries, since those slots can come back only by a new copy (S7).
-func (f *follower) acquiredFrom(id view.ChainID) view.Move {
-	if source := f.filesOf(id); source != nil && source.released != (view.Move{}) {
-		if target := f.filesOf(source.released.To); target != nil && target.tenure.has(source.released.Slots.First) {
-			return source.released
-		}
-	}
-	return view.Move{}
 }
 
 // advance brings each chain to its place in the cut, or with none to its newest entry.

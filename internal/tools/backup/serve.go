@@ -80,7 +80,9 @@ func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store,
 		case r.Action == actSnapshot:
 			return sendSnapshot(ctx, conn, pace, readBy{replica, caller})
 		case r.Action == actPosition:
-			answer.Seq, err = position(ctx, replica)
+			if answer.Seq, err = position(ctx, replica); err == nil {
+				answer.Tenure, err = storedTenure(replica)
+			}
 		case r.Action == actDigest:
 			answer.Digest, err = digest(ctx, conn, replica, r.Seq, r.Scrub)
 		case r.Action == actDisown:

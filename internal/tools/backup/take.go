@@ -28,6 +28,9 @@ func Take(ctx context.Context, options Options, location string) (*Manifest, err
 
 func take(ctx context.Context, options Options, location string, forArchive bool) (*Manifest, error) {
 	began := time.Now()
+	if err := awaitEarlierMoves(ctx, options); err != nil {
+		return nil, err
+	}
 	c, err := connect(ctx, options)
 	if err != nil {
 		return nil, err
@@ -180,12 +183,9 @@ func (f *follower) save(ctx context.Context, source string, id view.ChainID, try
 		}
 		saved.Position = rows.Position
 		saved.Content, err = f.storage.putStream(ctx, snapshotName(id, saved.File), f.Recipients, func(w io.Writer) error {
-			redactor := command.Redactor{Acquired: f.acquiredFrom(id)}
+			var redactor command.Redactor
 			return f.copyStream(ctx, w, rows, func(rows kv.Batch) kv.Batch {
 				saved.tenure.note(rows)
-				if t, _ := kv.TenureIn(rows); t.Stage == view.Released && t.Move != redactor.Acquired {
-					saved.released = t.Move
-				}
 				return redactor.Redact(rows)
 			})
 		})

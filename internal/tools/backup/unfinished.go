@@ -35,12 +35,7 @@ type snapshotNote struct {
 	Any   bool         `json:"any"`
 	Moved bool         `json:"moved"`
 	Heir  view.ChainID `json:"heir"`
-	// OnlyOwn says that it has no rows of slots which the chain had given up. Earlier releases do not say.
-	OnlyOwn bool `json:"only_own,omitempty"`
 }
-
-// mayHaveOthersRows reports whether it may have a player whose erasure would not show in the chain's own feed.
-func (n snapshotNote) mayHaveOthersRows() bool { return n.Moved && !n.OnlyOwn }
 
 // isFree reports whether the location is empty, or has only an unfinished backup.
 func (s *storage) isFree(ctx context.Context) (bool, error) {
@@ -125,7 +120,7 @@ func (f *follower) writeNote(ctx context.Context, id view.ChainID, saved *follow
 	}
 	t := saved.tenure
 	return f.storage.putJSON(ctx, snapshotName(id, saved.File)+noteSuffix,
-		snapshotNote{f.settings.Cluster, keyNames(f.Recipients), id, saved.File, t.slots, t.any, t.moved, t.heir, saved.released == view.Move{}})
+		snapshotNote{f.settings.Cluster, keyNames(f.Recipients), id, saved.File, t.slots, t.any, t.moved, t.heir})
 }
 
 // carryOn brings an earlier snapshot of the chain up to date. It returns nil if the chain must be copied.
@@ -133,7 +128,7 @@ func (f *follower) writeNote(ctx context.Context, id view.ChainID, saved *follow
 func (f *follower) carryOn(ctx context.Context, id view.ChainID) *followed {
 	note, found := f.earlier[id]
 	kept := &followed{ChainFiles: ChainFiles{File: note.File}, tenure: tenure{slots: note.Slots, any: note.Any, moved: note.Moved, heir: note.Heir}}
-	if !found || note.mayHaveOthersRows() || f.storeChanges(ctx, id, kept, view.Position{}) != nil || kept.mayHaveErased {
+	if !found || f.storeChanges(ctx, id, kept, view.Position{}) != nil || kept.mayHaveErased {
 		return nil
 	}
 	return kept

@@ -20,7 +20,7 @@ type action string
 const (
 	// actSnapshot is answered, and then the store's snapshot stream follows.
 	actSnapshot action = "snapshot"
-	// actPosition asks for the commit point.
+	// actPosition asks for the commit point, and the Tenure.
 	actPosition action = "position"
 	// actDigest asks for a hash of the state at Seq.
 	actDigest action = "digest"
@@ -152,6 +152,8 @@ type reply struct {
 	Next        []byte          `json:"next,omitempty"`
 	Managers    []string        `json:"managers,omitempty"`
 	Functions   *functions.Copy `json:"functions,omitempty"`
+	// Tenure is nil from earlier releases.
+	Tenure *view.Tenure `json:"tenure,omitempty"`
 	// Time is the node's at the end of a hold, if it has one that it trusts. Earlier releases do not say.
 	Time timeRange `json:"time,omitzero"`
 	// Awaits are the lost chains for which a restored one stays sealed.
