@@ -39,7 +39,7 @@ func TestNamesAndPasswordsArriveByteForByte(t *testing.T) {
 
 func TestEveryWholeNumberIsDecimal(t *testing.T) {
 	for what, got := range map[string]any{
-		"--chain":    *typed(t, "restore", "b", "--chain=010").Restore.Chain,
+		"--chain":    typed(t, "restore", "b", "--chain=010").Restore.Chain[0],
 		"--empty":    typed(t, "restore", "b", "--empty=1,010").Restore.Empty[1],
 		"--days":     typed(t, "certs", "admin", "a", "--ca=c", "--out=o", "--days=010").Certs.Admin.Days,
 		"--seed":     typed(t, "bench", "--seed=010").Bench.Store.Seed,

@@ -11,7 +11,6 @@ import (
 	"filippo.io/age"
 
 	"github.com/tallow-arcade/picket/internal/cli"
-	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
@@ -21,15 +20,15 @@ type restoreCommand struct {
 	Managers  []string       `type:"addr" dev:"managers" placeholder:"HOST:PORT" help:"The cluster's managers, separated by commas."`
 	To        time.Time      `placeholder:"TIME" help:"Use the archive's last cut before this time, such as 2027-01-05T14:00:00Z, and not its newest."`
 	Tag       string         `verbatim:"" xor:"part" placeholder:"{TAG}" help:"Put back only this hash tag's keys, in a running cluster."`
-	Chain     *view.ChainID  `xor:"part" placeholder:"N" help:"Bring back only this chain, which has lost all its disks, in a running cluster."`
-	Erase     []string       `sep:"none" placeholder:"{TAG}" help:"With --chain, erase this hash tag before the chain opens, if it belongs there. Give it once for each tag."`
-	StartOver bool           `help:"With --chain, drop what an unfinished restore of that chain from another backup has brought."`
+	Chain     []view.ChainID `xor:"part" placeholder:"N" help:"Bring back only these chains, which have lost all their disks, in a running cluster. Name every lost chain."`
+	Erase     []string       `sep:"none" placeholder:"{TAG}" help:"With --chain, erase this hash tag before the chains open, if it belongs to one. Give it once for each tag."`
+	StartOver bool           `help:"With --chain, drop what an unfinished restore of those chains from another backup has brought."`
 	Check     bool           `help:"Only check that the backup is whole and sound, which needs no cluster. With --tag or --chain, only list the transfers that cross the cut."`
 	Identity  string         `type:"existingfile" placeholder:"FILE" help:"The secret key from age-keygen, for an encrypted backup."`
 	Certs     string         `dev:"certs" placeholder:"DIR" help:"Credentials from 'picket certs admin', for a cluster that uses TLS."`
 	Rate      cli.ByteSize   `default:"200MiB" help:"The most to send in a second. Every replica writes it."`
 	Parallel  int            `default:"4" help:"Chains to fill at a time."`
-	Partial   bool           `help:"Accept a partial backup, and leave the chains that it lacks sealed. With --tag or --chain, accept an incomplete list of transfers, and open the chain though others are lost. The exit code is then 3."`
+	Partial   bool           `help:"Accept a partial backup, and leave the chains that it lacks sealed. With --tag or --chain, accept a list of transfers that can never be complete. The exit code is then 3."`
 	Empty     []view.ChainID `xor:"part" placeholder:"N" help:"With --partial, have these chains, which the backup lacks, serve as empty ones. Their TXNs' request IDs can then be applied again."`
 }
 
@@ -53,6 +52,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return describeBackup("sound:", m)
 	case len(c.Managers) == 0:
 		return errors.New("give the cluster's --managers, or --check to read the backup alone")
+	case c.Chain != nil:
+		return c.restoreChains(ctx)
 	case part:
 		return c.restorePart(ctx)
 	}
@@ -104,19 +105,9 @@ func withBackup[Result any](c *restoreCommand, run func(backup.Options) (Result,
 	})
 }
 
-const lostChain = `%s chain %d with every write that was acknowledged before %s, and with %d tags of --erase erased
-What it did from then until its loss may have been copied nowhere, and nothing can tell what that was:
-  Those writes are lost. Their UUIDv7s are refused, and their other request IDs are free. So it is safe to send those requests again.
-  Players who were erased in that time are back, unless --erase names them. Erase them again.
-Start a new archive once the chain is back.
-`
-
 func (c *restoreCommand) restorePart(ctx context.Context) error {
 	var listed string // The list comes before any change, since the run may not live to tell afterwards.
 	m, err := withBackup(c, func(o backup.Options) (*backup.Mended, error) {
-		if c.Chain != nil {
-			return backup.RestoreChain(ctx, o, c.Location, *c.Chain, c.Erase)
-		}
 		o.Listed = func(m *backup.Mended) {
 			listed = fmt.Sprint(m.Crossings, m.Unlisted, m.Back, m.StillUndone)
 			if printCrossings(m); !c.Check && !m.CutAt.IsZero() {
@@ -132,36 +123,17 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 	if c.Check {
 		did = "would restore"
 	}
-	if c.Chain != nil {
-		fmt.Printf(lostChain, did, *c.Chain, instant(m.AsOf), len(m.Erased))
-		printFunctions(m)
-	} else {
-		fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(m.AsOf))
-		if listed != fmt.Sprint(m.Crossings, m.Unlisted, m.Back, m.StillUndone) {
-			if listed != "" {
-				fmt.Println("The list has changed meanwhile, and this one takes its place.")
-			}
-			printCrossings(m)
+	fmt.Printf("%s %d keys of %s as of %s\n", did, m.Keys, c.Tag, instant(m.AsOf))
+	if listed != fmt.Sprint(m.Crossings, m.Unlisted, m.Back, m.StillUndone) {
+		if listed != "" {
+			fmt.Println("The list has changed meanwhile, and this one takes its place.")
 		}
+		printCrossings(m)
 	}
-	printSeals(m)
-	if printDoubt(m.Doubt); m.Unlisted != nil || m.Doubt != nil || len(m.AlsoLost) > 0 {
+	if printDoubt(m.Doubt); m.Unlisted != nil || m.Doubt != nil {
 		return exitPartial
 	}
 	return nil
-}
-
-func printSeals(m *backup.Mended) {
-	if m.Waits {
-		fmt.Printf("The chain stays SEALED, and refuses clients, because of chains %v, which are lost too. Restore those from this same archive: "+
-			"the last of those restores opens it. If their disks come back instead, run this again, which then lists their transfers too, and discard this list.\n", m.AlsoLost)
-	}
-	if len(m.Opened) > 0 {
-		fmt.Printf("Chains %v had waited for this one, and serve again.\n", m.Opened)
-	}
-	if len(m.StillSealed) > 0 {
-		fmt.Printf("Chains %v are still sealed. Run their restores again, unless those are still running.\n", m.StillSealed)
-	}
 }
 
 func printRestoredSince(t backup.Crossing) {
@@ -206,8 +178,8 @@ func printCrossings(m *backup.Mended) {
 		} else if t.Undone == "unasked" {
 			fmt.Printf("  %q: it stays pending, for good if the other chain has forgotten its outcome; its steps are %s\n", t.ID, t.Steps)
 		} else if t.Undone == "verdict" {
-			fmt.Printf("  %q: it stays pending until its away half's chain, which was lost too, serves. If OUTCOME then says DONE, do nothing. "+
-				"If it is refused, take back what its further payees were paid. If it gives IDEXPIRED, as below format 10 or after request-retention, only the away half's keys can tell which; its steps are %s\n", t.ID, t.Steps)
+			fmt.Printf("  %q: it is done, since a payee was paid. Its away half is in a lost chain that this run leaves out, "+
+				"and is undone unless that chain's disks come back; its steps are %s\n", t.ID, t.Steps)
 		} else if t.Undone == "erasure" {
 			fmt.Printf("  %q: it is for a tag of --erase, and was pending in another lost chain. Give that chain's restore the same --erase, "+
 				"or else run TAGERASE again once the transfer has ended; its steps are %s\n", t.ID, t.Steps)
@@ -233,19 +205,7 @@ func printCrossings(m *backup.Mended) {
 	if m.Unlisted != nil {
 		fmt.Printf("That list is INCOMPLETE: %v\n", m.Unlisted)
 	}
-	if len(m.AlsoLost) > 0 {
-		fmt.Printf("That list is INCOMPLETE unless chains %v, which are lost too, are restored from this same archive. Should their disks come back, "+
-			"they may know of more transfers. So this chain does not open before them, unless --partial is given.\n", m.AlsoLost)
-	}
 	printBlindSpots(m.BlindSpots)
-}
-
-func printFunctions(m *backup.Mended) {
-	if !m.FunctionsAsOf.IsZero() {
-		fmt.Printf("The cluster's functions come from a node's copy of %s. Load any later library again.\n", instant(m.FunctionsAsOf))
-	} else if m.HasFunctions {
-		fmt.Println("The cluster's functions are of the restored time too, since no node that answered has newer ones. Load any later library again.")
-	}
 }
 
 func printUnpaid(parts []backup.Unpaid) {
@@ -264,17 +224,11 @@ func printUnpaid(parts []backup.Unpaid) {
 	}
 }
 
-func printBlindSpots(spots []command.BlindSpot) {
+func printBlindSpots(spots []view.Range) {
 	if len(spots) == 0 {
 		return
 	}
-	fmt.Println("Some transfers' request IDs may be lost. So that none pays twice, a TRANSFER with an unknown ID gets IDEXPIRED, even a NEW one, if it has:")
-	for _, spot := range spots {
-		fmt.Printf("  its home in slots %v, and its other tag in slots %v", spot.Home, spot.Away)
-		if spot.Until != "" {
-			fmt.Print(", until those are restored from this archive")
-		}
-		fmt.Println()
-	}
+	fmt.Printf("Some transfers' request IDs may be lost. So that none pays twice, a TRANSFER with an unknown ID gets IDEXPIRED, even a NEW one, "+
+		"if it has its home in slots %v\n", spots)
 	fmt.Println("To end that, run `picket chain trust-ids` once no program can still repeat a transfer from before the loss (docs/backup.md).")
 }

@@ -9,54 +9,44 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
-// A BlindSpot is a set of transfers whose request IDs a restore may have lost, while their away halves stand (B10).
+// A blind spot is a range of home slots whose restore may have lost the request IDs of transfers, while their away halves stand (B10).
 // There a repeat looks just like a new transfer, and both are refused. Not even a UUIDv7 tells them apart, since the
 // clock that made it may have been fast.
-type BlindSpot struct {
-	Home, Away view.Range
-	// Until, if it is set, names a restore of the away slots that would undo those halves, and so end the blind spot.
-	Until string
-}
 
 // blindField of horizonKey is there if the chain has any blind spot, and starts the field of each. So a chain with none
 // pays one lookup in a key that is always in memory.
 var blindField = []byte{'u'}
 
-const blindSpotLen = 1 + 4*2 // without its Until
+const blindSpotLen = 1 + 4*2 // Earlier releases may add more.
 
 // blindSpotMark starts errBlindSpot in every release, so it finds the refusals that earlier ones have stored.
 const blindSpotMark = "IDEXPIRED a restore has lost request IDs of transfers "
 
-var errBlindSpot = errors.New(blindSpotMark + "between these slots, so this one may have been applied; " +
-	"no new transfer between them runs until the operator has run `picket chain trust-ids`")
+var errBlindSpot = errors.New(blindSpotMark + "from this slot, so this one may have been applied; " +
+	"no new transfer from it runs until the operator has run `picket chain trust-ids`")
 
 // BlindSpotRows returns the effects that add some to those that a chain has.
-func BlindSpotRows(spots []BlindSpot) (rows kv.Batch) {
+func BlindSpotRows(spots []view.Range) (rows kv.Batch) {
 	if len(spots) > 0 {
 		rows.Add(kv.Op{Kind: kv.Put, Key: horizonKey, Field: blindField})
 	}
 	for _, spot := range spots {
 		field := bytes.Clone(blindField)
-		for _, slot := range [...]view.Slot{spot.Home.First, spot.Home.Last, spot.Away.First, spot.Away.Last} {
+		for _, slot := range [...]view.Slot{spot.First, spot.Last, 0, view.SlotCount - 1} { // Earlier releases read a range of away slots too.
 			field = binary.BigEndian.AppendUint16(field, uint16(slot))
 		}
-		rows.Add(kv.Op{Kind: kv.Put, Key: horizonKey, Field: append(field, spot.Until...)})
+		rows.Add(kv.Op{Kind: kv.Put, Key: horizonKey, Field: field})
 	}
 	return rows
 }
 
-// ForgetBlindSpots returns the effects that remove those which last until a restore, or all if that is "".
-func ForgetBlindSpots(state kv.Reader, until string) (removals kv.Batch) {
-	left := false
+// ForgetBlindSpots returns the effects that remove them all.
+func ForgetBlindSpots(state kv.Reader) (removals kv.Batch) {
 	eachBlindField(state, func(field []byte) bool {
-		if until == "" || until == string(field[blindSpotLen:]) {
-			removals.Add(kv.Op{Kind: kv.Delete, Key: horizonKey, Field: field})
-		} else {
-			left = true
-		}
+		removals.Add(kv.Op{Kind: kv.Delete, Key: horizonKey, Field: field})
 		return true
 	})
-	if len(removals) > 0 && !left {
+	if len(removals) > 0 {
 		removals.Add(kv.Op{Kind: kv.Delete, Key: horizonKey, Field: blindField})
 	}
 	return removals
@@ -89,7 +79,7 @@ func (x *execution) mayHaveLostID(t *transfer) (lost bool) {
 	}
 	eachBlindField(x.state, func(field []byte) bool {
 		slot := func(i int) view.Slot { return view.Slot(binary.BigEndian.Uint16(field[1+2*i:])) }
-		lost = view.Range{First: slot(0), Last: slot(1)}.Has(t.home.slot) && t.reaches(view.Range{First: slot(2), Last: slot(3)})
+		lost = view.Range{First: slot(0), Last: slot(1)}.Has(t.home.slot)
 		return !lost
 	})
 	return lost

@@ -16,10 +16,10 @@ func slotsOfTag(tag string) view.Range {
 // B10
 func TestABlindSpotThatHasEndedIsNotInstalled(t *testing.T) {
 	old, d := newDB(t), newDB(t)
-	began := BlindSpotRows([]BlindSpot{{Home: slotsOfTag("a"), Away: allSlots}})
+	began := BlindSpotRows([]view.Range{slotsOfTag("a")})
 	old.state.Apply(began)
-	d.state.Apply(BlindSpotRows([]BlindSpot{{Home: slotsOfTag("b"), Away: allSlots}}))
-	d.state.Apply(InstallRestored(d.state, kv.Turn{}, Portion{Slots: allSlots}.Filter(slices.Concat(began, ForgetBlindSpots(old.state, "")))))
+	d.state.Apply(BlindSpotRows([]view.Range{slotsOfTag("b")}))
+	d.state.Apply(InstallRestored(d.state, kv.Turn{}, Portion{Slots: allSlots}.Filter(slices.Concat(began, ForgetBlindSpots(old.state)))))
 	for home, want := range map[string]string{"{a}": "+PENDING", "{b}": "-IDEXPIRED"} {
 		d.do("SET", home, "1")
 		if got := string(d.append(nil, toArgs("TRANSFER", home, "gift", "NOWAIT", "4", "GIVE", home, "{c}", "1"))); !strings.HasPrefix(got, want) {

@@ -1,8 +1,10 @@
 package command
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,8 +30,11 @@ func TestABlindSpotRefusesOnlyTheIDsThatItMayHaveLost(t *testing.T) {
 		d.do("SET", "{"+tag+"}coins", "100")
 	}
 	expect("+PENDING", "a", "b", "known", 1)
-	d.state.Apply(BlindSpotRows([]BlindSpot{{Home: only("a"), Away: only("b")}}))
-	d.state.Apply(BlindSpotRows([]BlindSpot{{Home: only("c"), Away: only("a")}, {Home: only("b"), Away: only("a"), Until: "restored"}}))
+	d.state.Apply(BlindSpotRows([]view.Range{only("a")}))
+	var earlier kv.Batch // An earlier release stored a range of away slots, and the restore that would end the spot.
+	home := binary.BigEndian.AppendUint16(nil, uint16(only("c").First))
+	earlier.Add(kv.Op{Kind: kv.Put, Key: horizonKey, Field: slices.Concat(blindField, home, home, []byte("\x00\x01\x00\x02restored"))})
+	d.state.Apply(earlier)
 
 	all, rows := view.Range{Last: view.SlotCount - 1}, d.state.Dump()
 	d.state = kv.NewMemory() // The slots move to another chain.
@@ -39,16 +44,11 @@ func TestABlindSpotRefusesOnlyTheIDsThatItMayHaveLost(t *testing.T) {
 	expect("-IDEXPIRED", "c", "a", "lost", 1)
 	expect("+PENDING", "a", "b", "known", 1)
 	expect("-IDEXPIRED", "a", "b", idAt(time.Now().Add(50*time.Second)), 1) // A fast clock's ID may be older than it looks.
-	expect("+PENDING", "a", "c", "another-away", 1)
-	expect("+PENDING", "c", "b", "another-home", 1)
+	expect("-IDEXPIRED", "a", "c", "another-away", 1) // A repeat may have other steps.
+	expect("+PENDING", "b", "a", "another-home", 1)
 
-	d.state.Apply(ForgetBlindSpots(d.state, "restored otherwise"))
-	expect("-IDEXPIRED", "b", "a", "early", 1)
-	d.state.Apply(ForgetBlindSpots(d.state, "restored"))
-	expect("+PENDING", "b", "a", "late", 1)
-	expect("-IDEXPIRED", "a", "b", "late", 1)
-
-	d.state.Apply(ForgetBlindSpots(d.state, ""))
+	d.state.Apply(ForgetBlindSpots(d.state))
+	expect("+PENDING", "c", "b", "new", 1)
 	expect("+PENDING", "a", "b", "new", 1)
 	expect("-IDEXPIRED", "a", "b", "lost", 1)
 	expect("-IDEXPIRED", "a", "b", "lost", 2) // "IDREUSED refused" would invite the caller to pay under another ID.

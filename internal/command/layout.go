@@ -40,7 +40,7 @@ import (
 //	'c' 'h'                       (empty)               the horizon (W6), and the later times of restored slots: see lostids.go
 //	                              'e'                   count of erasures
 //	                              'u'                   (empty): the chain has blind spots (B10)
-//	                              'u' home(4) away(4)   (empty): one of them, as two ranges of slots; the field ends with its Until
+//	                              'u' home(4) away(4)   (empty): one of them, as a range of home slots; the rest of the field is not read
 //	'c' 'i' route                 (empty)               the floor(8) of the inbox for that route (T6), and see inboxHeader
 //	                              serial(8) hash(8)     a delivery's outcome, and its request ID
 //	'c' 'f' route                 serial(8)             the rest of a run that ends with this one (T7)
@@ -59,7 +59,7 @@ import (
 //	'c' 'd'                       digest, owner(8)      never stored: its removal gives those of a delivery which leaves no copy
 //	'c' 'u'                       (empty)               never stored: its removal marks a refund that leaves no receipt
 //	                              'f'                   never stored: its removal marks transfers that are forgotten (C9)
-//	'c' 'w'                       (empty)               the lost chains for which a restored one stays sealed (B4)
+//	'c' 'w'                       (empty)               what a restored chain remembers until it opens (B4)
 //	'c' 'r'                       (empty)               how far a restore has got: a kv.Restoration
 //	'c' 'R'                       (empty)               the epoch(8) at which the chain was last restored after a loss
 //

@@ -95,11 +95,6 @@ func (t *transfer) assignParts() error {
 	return nil
 }
 
-// reaches reports whether the away half or any payee is in the slots.
-func (t *transfer) reaches(slots view.Range) bool {
-	return slots.Has(t.away.slot) || slices.ContainsFunc(t.payees, func(h *half) bool { return slots.Has(h.slot) })
-}
-
 // notePart gives the feed its word for a stage that only a transfer with payees has, so that no word comes twice under one ID.
 func (x *execution) notePart(t *transfer, stage string) {
 	x.draft.add(kv.Op{Kind: kv.Delete, Key: partNoteKey, Field: packWords(nil, [][]byte{t.args[1], fmt.Appendf(nil, "%s %d", stage, t.index)})})

@@ -180,7 +180,7 @@ func TestAPayeeIsCheckedAsTheAwayHalfIs(t *testing.T) {
 			t.Errorf("%s: %v", rules, err)
 		}
 	}
-	d, smith := newDB(t), SlotOfTag([]byte("smith"))
-	d.state.Apply(BlindSpotRows([]BlindSpot{{Home: view.EvenSlots(0, 1), Away: view.Range{First: smith, Last: smith}}}))
+	d := newDB(t)
+	d.state.Apply(BlindSpotRows([]view.Range{view.EvenSlots(0, 1)}))
 	d.want(sale, said(errBlindSpot))
 }

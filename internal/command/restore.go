@@ -276,6 +276,13 @@ func DeliverRestored(state kv.Reader, turn kv.Turn, chain view.ChainID, number S
 	return parcel.deliverWithin(state, turn, chain)
 }
 
+// DeliverFrom delivers another chain's transfer, given as for Recall, and returns its outcome.
+func DeliverFrom(state kv.Reader, turn kv.Turn, origin view.ChainID, number Serial, label, parcel []byte) (effects kv.Batch, outcome []byte, _ error) {
+	p := Parcel{number: number, args: unpackWords(parcel)}
+	p.label, _ = cutLabel(label)
+	return p.deliverWithin(state, turn, origin)
+}
+
 func (p Parcel) deliverWithin(state kv.Reader, turn kv.Turn, chain view.ChainID) (effects kv.Batch, outcome []byte, _ error) {
 	r := new(Request)
 	if err := r.parseDeliver(p.Delivery(chain, 0)[1:]); err != nil {

@@ -45,14 +45,24 @@ var anyLoss = regexp.MustCompile(`^[0-9a-f]{16}`)
 // The name does not tell which of the two is newer, so the operator must.
 var errOtherBackup = errors.New("a restore of this chain from another backup is unfinished; run that again, or give --start-over to drop what it has brought")
 
+// cutToDrop returns the cut with which an unfinished restore of a lost chain has begun, if this one may take its place.
+func (c *cluster) cutToDrop(s *source, at kv.Restoration) (string, error) {
+	cut, other := s.cutOfLoss(at.Backup), anyLoss.FindString(at.Backup)
+	switch {
+	case cut != "" || at.Done || !isLossOf(other, at.Backup):
+		return cut, nil
+	case c.StartOver:
+		return other, nil
+	}
+	return "", errOtherBackup
+}
+
 // startOver does nothing unless an earlier run has begun with other recent changes or chunks, or with another backup.
 func (c *cluster) startOver(ctx context.Context, s *source, id view.ChainID, name string) error {
+	r := request{Action: actStartOver, Chain: id, Backup: name}
 	at, err := c.restorationOf(ctx, id)
-	r := request{Action: actStartOver, Chain: id, Backup: name, Cut: s.cutOfLoss(at.Backup)}
-	if other := anyLoss.FindString(at.Backup); err == nil && r.Cut == "" && !at.Done && isLossOf(other, at.Backup) {
-		if r.Cut = other; !c.StartOver {
-			return errOtherBackup
-		}
+	if err == nil {
+		r.Cut, err = c.cutToDrop(s, at)
 	}
 	if err != nil || at.Done || at.Backup == r.Backup || r.Cut == "" {
 		return err

@@ -13,7 +13,7 @@ import (
 // Every other request is logged, so a new one cannot be forgotten.
 var unaudited = []action{
 	actPosition, actChanges, actOldest, actHeads, actManagers, actFunctions, actInspect, actRecall, actCheckTag,
-	actRelease, actArchived, actFill, actInstall, actFillTag, actStandBy, actReport, actKeepListings, actDeliver, actSettle,
+	actRelease, actArchived, actFill, actInstall, actFillTag, actStandBy, actReport, actKeepListings, actDeliver, actDeliverFrom, actSettle,
 }
 
 // auditNames has the operator's word for a request, where that is another than the wire's.

@@ -72,22 +72,18 @@ func splitSinceBackup(t *testing.T, transfers ...*client.Transfer) (s *shop, dir
 	return s, dir
 }
 
-// B10. Chain 1 is sealed, and so neither lost nor restored, when chain 0's restore reads it.
+// B10. Only the two lost chains knew of the transfer, and its away half has moved to a third.
 //
 //ci:long
 func TestChainsThatAreLostTogetherPayNoTransferTwice(t *testing.T) {
 	sent := gift("sent", bobs, anns, 10)
 	s, dir := splitSinceBackup(t, sent)
 	s.loseOnly(0, 1)
-	s.expectExit(3, "stays SEALED", "restore", dir, "--chain=1")
-	ctx := clustertest.Context(t)
-	_, err := s.Await(ctx, func(s *control.Status) bool { return s.Chain(1).Health == "restoring" })
-	must(t, err)
-	s.expectExit(1, "give --partial; nothing was changed", "restore", dir, "--chain=0")
-	s.expectExit(3, "home in slots 0-8191, and its other tag in slots 12288-16383", "restore", dir, "--chain=0", "--partial")
+	s.expectExit(1, "give --partial; nothing was changed", "restore", dir, "--chain=0,1")
+	s.expectExit(3, "home in slots [0-8191]", "restore", dir, "--chain=0,1", "--partial")
 
 	s.expectIDLost(sent)
-	must(t, s.store.Transfer(ctx, gift("outside the blind spot", bobs, dans, 1)))
+	s.expectIDLost(gift("sent", bobs, dans, 10))
 	s.expectNumber(anns, 110)
 }
 
@@ -149,19 +145,4 @@ func TestATransferThatLeftNoTraceIsNotPaidTwice(t *testing.T) {
 	s.expectIDLost(sent)
 	must(t, s.store.Transfer(clustertest.Context(t), gift("new", bobs, anns, 5)))
 	s.expectNumber(anns, 10-1+5)
-}
-
-// B10
-func TestAChainThatDidNotWaitForAnotherPaysNoTransferTwice(t *testing.T) {
-	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
-	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
-	s.commit(client.NewTxn().Set(ann, "100"))
-	_, err := backup.Take(ctx, s.options(), dir)
-	sent := gift("sent", ann, bob, 10)
-	must(t, errors.Join(err, s.store.Transfer(ctx, sent)))
-	mount := s.loseAllButKeepDisks()
-	s.expectExit(3, "until those are restored from this archive", "restore", dir, "--chain=0", "--partial")
-	mount()
-	s.expectIDLost(sent)
-	s.expectNumber(bob, 10)
 }

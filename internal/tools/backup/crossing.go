@@ -21,9 +21,9 @@ type Crossing struct {
 	// It is "both" if an earlier restore of the other chain has undone the other half, and listed it.
 	// It is the "remedy" if such a restore has listed it, and this one undoes only what may have been done since to put it right.
 	// It is the "outcome" if nobody knows that any more. The home has then given, and been neither paid nor refunded.
-	// It is "unasked" if the other chain could not be asked for that. It then stays pending, for good if that chain has forgotten it.
-	// It is the "verdict" if a payee has been paid, and another chain has lost the away half. That is delivered again, and could be refused.
-	// It is the "erasure" if another lost chain has it pending for a player whom this restore erases.
+	// It is "unasked" if the file that has that could not be read. It then stays pending, for good if that chain has forgotten it.
+	// It is the "verdict" if a payee has been paid, so the home is settled as done, and the away half is in a lost chain that was left out.
+	// It is the "erasure" if a lost chain that was left out has it pending for a player whom this restore erases.
 	Undone string
 	// Steps are the transfer's, if its home is still known or it has further payees. Otherwise Keys are those that its away half changed.
 	// A transfer that ran within a lost chain has neither.
@@ -46,6 +46,8 @@ type Unpaid struct {
 // Mended is the outcome of restoring one chain or one tag into a running cluster.
 type Mended struct {
 	*Manifest
+	// Chain is the lost one, unless a tag is restored.
+	Chain view.ChainID
 	// AsOf is the time up to which it has been restored.
 	AsOf      time.Time
 	Keys      int      // that the tag has now
@@ -57,18 +59,11 @@ type Mended struct {
 	Back, StillUndone Undone
 	// Unlisted says why there may be more of those. It is nil unless [Options.Partial] is set.
 	Unlisted error
-	// BlindSpots are where a restored chain may have made transfers that are not listed.
-	BlindSpots []command.BlindSpot
-	// AlsoLost are other chains that are lost, and not yet being restored. The list is whole only if
-	// they too are restored from this archive: should their disks come back, they may have had more.
-	AlsoLost []view.ChainID
+	// BlindSpots are the slots of a restored chain that may have made transfers which are not listed.
+	BlindSpots []view.Range
 	// HasFunctions says that the chain stores the cluster's. FunctionsAsOf is set if they come from a node's later copy.
 	HasFunctions  bool
 	FunctionsAsOf time.Time
-	// Waits says that the chain has all its rows, and stays sealed because of those.
-	Waits bool
-	// Opened are the chains that had waited for this one. StillSealed are others whose restore is unfinished.
-	Opened, StillSealed []view.ChainID
 	// Doubt says why the archive may once have gone further.
 	Doubt error
 }

@@ -43,10 +43,10 @@ func (l *loss) endErasedPayees() {
 	}
 }
 
-// listForErased lists the transfers to this chain's erased players that other lost chains have pending. Only their restores can end those.
+// listForErased lists the transfers to this chain's erased players that a left-out chain has pending. Only its restore can end those.
 func (l *loss) listForErased(ctx context.Context) error {
 	for other := range view.ChainID(len(l.idle)) {
-		if !l.idle[other] || len(l.Erased) == 0 {
+		if !l.isLeftOut(other) || len(l.Erased) == 0 {
 			continue
 		}
 		outbox := command.NewExcerpt(nil)

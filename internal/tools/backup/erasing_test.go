@@ -1,14 +1,11 @@
 package backup_test
 
 import (
-	"slices"
+	"context"
 	"testing"
 
 	"github.com/tallow-arcade/picket/client"
-	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
-	"github.com/tallow-arcade/picket/internal/model/view"
-	"github.com/tallow-arcade/picket/internal/net/control"
 	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
@@ -27,11 +24,9 @@ func TestAGiftFromAnotherLostChainRevivesNoErasedPlayer(t *testing.T) {
 	revive()
 	eventually(t, "the gift is done", func() bool { return s.store.Transfer(clustertest.Context(t), sent) == nil })
 	s.loseOnly(0, 1)
-	for id, undone := range []string{"outcome", "erasure"} {
-		mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, view.ChainID(id), []string{player})
-		must(t, err)
-		s.expectUndone(mended, map[string]string{"gift": undone})
-	}
+	mended := s.restoreBoth(s.options(), dir, player)
+	s.expectUndone(mended[0], map[string]string{"gift": "outcome"})
+	s.expectUndone(mended[1], nil)
 	if err := s.store.Transfer(clustertest.Context(t), sent); err == nil {
 		t.Error("the gift has been delivered again")
 	}
@@ -53,42 +48,20 @@ func (s *shop) archiveWhilePending(home string, sent *client.Transfer) (dir stri
 	return dir
 }
 
+// The first run has ended the gift for its --erase, which the second is not given.
+//
 //ci:long
 func TestALaterRunListsWhatAnEarlierOneHasEnded(t *testing.T) {
 	const giver, player = "{b}coins", "{c}coins" // in chains 0 and 1
 	s := startInPairs(t, 3)
 	dir := s.archiveWhilePending(giver, gift("gift", giver, player, 50))
-	status, err := s.Status(clustertest.Context(t))
-	must(t, err)
-	var mounts []func() error
-	for _, name := range status.Chain(1).Members {
-		s.Process(name).Pause()
-	}
-	for _, name := range status.Chain(1).Members {
-		mount, err := s.Process(name).SaveDisk()
-		must(t, err)
-		mounts = append(mounts, mount, s.Process(name).Start)
-	}
-	var doomed []*cluster.Process
-	for _, name := range slices.Concat(status.Chain(0).Members, status.Chain(1).Members) {
-		doomed = append(doomed, s.Process(name))
-	}
-	s.wipe(doomed)
-	_, err = s.Await(clustertest.Context(t), func(s *control.Status) bool { return s.Chain(0).Lost && s.Chain(1).Lost })
-	must(t, err)
-	restore := func() {
-		t.Helper()
-		mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, 0, []string{player})
-		must(t, err)
-		s.expectUndone(mended, map[string]string{"gift": "outcome"})
-	}
-	restore()
-	for _, step := range mounts {
-		must(t, step())
-	}
-	_, err = s.Await(clustertest.Context(t), func(s *control.Status) bool { return s.Chain(1).Writable })
-	must(t, err)
-	restore()
+	s.loseOnly(0, 1)
+	interrupted, interrupt := context.WithCancel(clustertest.Context(t))
+	options := s.options()
+	options.Network = watchful{options.Network, `"action":"erase"`, interrupt}
+	_, err := backup.RestoreChains(interrupted, options, dir, both, []string{player})
+	expectError(t, err, "run it again")
+	s.expectUndone(s.restoreBoth(s.options(), dir)[0], map[string]string{"gift": "outcome"})
 	s.expectNumber(giver, 950)
 }
 
@@ -98,11 +71,7 @@ func TestAPendingRoyaltyRevivesNoErasedPlayer(t *testing.T) {
 	s, sale := startInPairs(t, 3), gift("sale", buyer, seller, 270).Give(buyer, smith, 10)
 	dir := s.archiveWhilePending(buyer, sale)
 	s.loseOnly(0, 1)
-	mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, 0, []string{smith})
-	must(t, err)
-	s.expectUndone(mended, map[string]string{"sale": "outcome"})
-	_, err = backup.RestoreChain(clustertest.Context(t), s.options(), dir, 1, []string{smith})
-	must(t, err)
+	s.expectUndone(s.restoreBoth(s.options(), dir, smith)[0], map[string]string{"sale": "outcome"})
 	eventually(t, "the sale is done", func() bool { return s.store.Transfer(clustertest.Context(t), sale) == nil })
 	s.expectNumber(seller, 270)
 	s.expectNumber(smith, 0)

@@ -55,10 +55,12 @@ func (l *loss) gather(ctx context.Context) (*gathering, error) {
 		portions = l.portions(l.slots())
 	} else {
 		portions = append(portions, command.Portion{Chain: l.chain, Slots: g.own})
-		for _, gained := range outside(g.own, []view.Range{l.slots()}) {
-			portions = append(portions, l.portions(gained)...)
+		if all := l.slots(); all.First < g.own.First {
+			portions = append(l.portions(view.Range{First: all.First, Last: g.own.First - 1}), portions...)
 		}
-		slices.SortFunc(portions, func(a, b command.Portion) int { return cmp.Compare(a.Slots.First, b.Slots.First) })
+		if all := l.slots(); all.Last > g.own.Last {
+			portions = append(portions, l.portions(view.Range{First: g.own.Last + 1, Last: all.Last})...)
+		}
 	}
 	atCut := l.source.withoutRecent()
 	for _, portion := range portions {
@@ -170,7 +172,7 @@ func (l *loss) adoptionOf(name transferName) *adoption {
 // so only those that are for the restored chain itself may stay pending.
 func (l *loss) settleAdopted(ctx context.Context) error {
 	if other := slices.Index(l.idle, true); other >= 0 { // That one's restore would look for this chain's halves in the wrong files.
-		if err := l.tolerate(fmt.Errorf("chain %d is lost too, and slots have moved since the backup", other), l.cluster.Options); err != nil {
+		if err := l.miss(fmt.Errorf("chain %d is lost too, and slots have moved since the backup", other)); err != nil {
 			return err
 		}
 	}
@@ -199,7 +201,7 @@ func (l *loss) settleAdopted(ctx context.Context) error {
 			t.outcome = outcome
 		} else if t.outcome == nil {
 			answer, err := l.recall(ctx, name, t.Parcel)
-			if err := l.tolerate(err, l.cluster.Options); err != nil {
+			if err := l.miss(err); err != nil {
 				return err
 			}
 			t.outcome = answer.Outcome

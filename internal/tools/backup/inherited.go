@@ -52,8 +52,8 @@ func (l *loss) listInherited(ctx context.Context) (incomplete error) {
 // expectNoHalfEscaped is for the transfers that are in no log which could be read. If both of their chains were lost, they need
 // no list, since both halves are undone, unless one half has moved to a third chain. Only a trace there can tell of it.
 func (l *loss) expectNoHalfEscaped() error {
-	if len(l.untraced) > 0 {
-		if err := l.miss(errHandedOver, l.untraced...); err != nil {
+	if l.untraced {
+		if err := l.miss(errHandedOver); err != nil {
 			return err
 		}
 	}
@@ -67,7 +67,7 @@ func (l *loss) expectNoHalfEscaped() error {
 		case unread(move.From), passedThrough && !alone:
 			err := fmt.Errorf("several chains have been lost since the backup, or their feeds have, and slots %v may have taken halves of the transfers between them to chain %d",
 				move.Slots, move.To)
-			if err := l.miss(err, move.Slots); err != nil {
+			if err := l.miss(err); err != nil {
 				return err
 			}
 		}

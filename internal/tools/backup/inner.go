@@ -35,8 +35,7 @@ func (l *loss) noteMove(other view.ChainID, effects kv.Batch) {
 		l.horizons[other] = horizon
 	}
 	if l.takesSlotsAway(effects) && !l.tracesReach(l.horizons[other]) {
-		acquired, _ := kv.TenureIn(effects)
-		l.untraced = append(l.untraced, acquired.Move.Slots)
+		l.untraced = true
 	}
 	l.inherited.noteHandOver(effects)
 	l.erasures.Note(effects, l.slots())

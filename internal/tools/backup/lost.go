@@ -20,102 +20,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
 )
 
-// RestoreChain brings a chain that has lost every disk back to the last entry that the archive has of it, while the others serve (B4).
-// Those of the keys in erase that belong to it have their tags erased before it opens. With [Options.DryRun] it only says what would be undone.
-func RestoreChain(ctx context.Context, options Options, location string, id view.ChainID, erase []string) (*Mended, error) {
-	for { // There is no new cut of a lost chain, so this ends.
-		if mended, err := restoreChain(ctx, options, location, id, erase); err != errLateCut {
-			return mended, err
-		}
-	}
-}
-
-// errLateCut is for one that was taken just before the loss. As the archive stores it, it deletes the recent changes that are being read.
-var errLateCut = errors.New("the archive has a newer cut")
-
-func restoreChain(ctx context.Context, options Options, location string, id view.ChainID, erase []string) (*Mended, error) {
-	if !options.To.IsZero() {
-		return nil, unchanged(errors.New("a lost chain goes as far as the archive does, since an earlier cut would free request IDs and revive erased players"))
-	}
-	s, c, err := openBoth(ctx, options, location)
-	if err != nil {
-		return nil, unchanged(err)
-	}
-	defer s.close()
-	defer c.close()
-	moves := c.status.Load().Moves
-	switch {
-	case !slices.Contains(chainsIn(c.layout), id) && c.isLost(id):
-		return nil, unchanged(fmt.Errorf("chain %d has no slots, and so nothing to restore; if its disks will not come back, give --partial to the restore that waits for it", id))
-	case !slices.Contains(chainsIn(c.layout), id):
-		return nil, unchanged(fmt.Errorf("there is no chain %d with slots; `picket status` shows how the chains are numbered", id))
-	case s.Settings.Cluster != c.settings.Cluster:
-		return nil, unchanged(errOtherCluster)
-	}
-	if err := c.expectLost(ctx, id); err != nil {
-		return nil, unchanged(err)
-	}
-	if chain := c.chain(id); chain.Lost && len(chain.Keepers) > 0 { // C5 would halt it while it is sealed.
-		return nil, unchanged(fmt.Errorf("an older copy of chain %d is on %s, and the restored chain would have two histories; "+
-			"take those nodes one at a time, since their folders hold other chains too: stop it, move its folder aside, start it again, and wait until it has rejoined those", id, strings.Join(chain.Keepers, ", ")))
-	}
-	s.widen(c.idsEver())
-	l := &loss{Mended: Mended{Manifest: s.Manifest}, source: s, cluster: c, chain: id, now: c.layout, outcomes: map[command.Serial][]byte{},
-		listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{}, horizons: map[view.ChainID]time.Time{}, moves: moves,
-		listedFor: map[transferName][]view.Slot{}, sales: newSales()}
-	for _, key := range erase {
-		if view.TagOf([]byte(key)) == nil {
-			return nil, unchanged(fmt.Errorf("%s has no {hash tag}", key))
-		}
-	}
-	err = l.investigate(ctx, erase)
-	if cuts, uncounted := s.storage.countCuts(ctx); cuts > s.cuts && uncounted == nil {
-		return nil, errLateCut
-	} else if err = cmp.Or(err, uncounted); err != nil {
-		return nil, unchanged(err)
-	}
-	if err := l.expectClosed(ctx); err != nil {
-		return nil, unchanged(err)
-	}
-	if options.Listed != nil {
-		options.Listed(&l.Mended)
-	}
-	if options.DryRun {
-		return &l.Mended, nil
-	}
-
-	err = c.persist(ctx, func(attempt int) error {
-		chain := c.chain(id)
-		if !chain.Lost {
-			return nil
-		}
-		nodes := chain.Members
-		if len(nodes) == 0 { // So it is after a rebuild that found no copy.
-			nodes = chain.Learners
-		}
-		if len(nodes) == 0 {
-			return errors.New("it has no node; start one, on an empty disk if need be")
-		}
-		_, err := c.ask(ctx, nodes[attempt%len(nodes)], request{Action: actSeed, Chain: id, Backup: l.seal()})
-		return errors.Join(err, fmt.Errorf("it has not started again; one of %v must be running, on an empty disk if need be", nodes))
-	})
-	if err == nil {
-		err = c.startOver(ctx, s, id, l.seal())
-	}
-	if err == errOtherBackup {
-		return nil, unchanged(err)
-	} else if err == nil {
-		err = c.fill(ctx, l.filling().withBlindSpots(l.BlindSpots), request{Chain: id, Backup: l.seal(), AfterLoss: true, Served: new(l.reachOf(id))})
-	}
-	if l.Waits = errors.Is(err, errWaits); err != nil && !l.Waits {
-		return nil, unfinished(err)
-	} else if len(l.Erased) > 0 && !l.hasErased {
-		return nil, fmt.Errorf("chain %d is restored, but another run has opened it, so these may NOT be erased: %s; erase them now with TAGERASE",
-			id, strings.Join(l.Erased, " "))
-	}
-	return &l.Mended, nil
-}
-
 func (c *cluster) isLost(id view.ChainID) bool { return c.chain(id).Lost }
 
 // expectLost accepts a sealed chain too. The status shows none as such while it lags or a member joins, so the chain is asked.
@@ -127,7 +31,8 @@ func (c *cluster) expectLost(ctx context.Context, id view.ChainID) error {
 	if at.UnderWay() {
 		return nil
 	}
-	notLost := fmt.Errorf("chain %d is not lost: `picket status` must say that its members' disks are all empty, or declared lost", id)
+	notLost := fmt.Errorf("chain %d is not lost: `picket status` must say that its members' disks are all empty, or declared lost; "+
+		"leave it out of --chain if an earlier run has opened it", id)
 	if err != nil {
 		return fmt.Errorf("%w; nor could it be asked whether it is sealed: %w", notLost, err)
 	}
@@ -143,6 +48,9 @@ func (l *loss) expectClosed(ctx context.Context) error {
 	answer, err := c.askHead(ctx, request{Action: actInspect, Chain: l.chain, Backup: l.seal()}, nil)
 	switch at := answer.Restoration; {
 	case err != nil && !isFinal(err):
+		return err
+	case at.UnderWay() && !c.DryRun:
+		_, err := c.cutToDrop(l.source, at)
 		return err
 	case at.UnderWay():
 		return nil
@@ -174,6 +82,7 @@ type loss struct {
 	source  *source
 	cluster *cluster
 	chain   view.ChainID
+	roster  roster
 	now     view.Layout          // the cluster's once the chain is open, which may not be that of the cut
 	moves   []control.MoveStatus // that were under way in that layout
 	excerpt *command.Excerpt     // of the lost chain, as it will be restored
@@ -204,8 +113,8 @@ type loss struct {
 	archived []view.Position
 	// since has each chain's outbox from the cut on.
 	since []*command.Excerpt
-	// idle marks the other chains that have only that, and begun those of them that are being restored from it.
-	idle, begun []bool
+	// idle marks the other chains that are lost too, and so have only that.
+	idle []bool
 	// readWhole marks the other chains of which every entry since the cut has been read.
 	readWhole []bool
 	// inner are the transfers in its outbox that are for the chain itself.
@@ -220,12 +129,18 @@ type loss struct {
 	erasures  command.LostErasures
 	// catalog is set if it is newer than that in the files.
 	catalog []byte
-	// untraced are slots that have left the chain without a trace of each of its inner transfers.
-	untraced []view.Range
+	// untraced says that slots have left the chain without a trace of each of its inner transfers.
+	untraced bool
 	// erasedElsewhere are the tags to erase that belong to other chains.
 	erasedElsewhere [][]byte
 	// hasErased is set once this run has seen to that, in a chain that was still sealed.
 	hasErased bool
+}
+
+func newLoss(c *cluster, s *source, id view.ChainID, named roster) *loss {
+	return &loss{Mended: Mended{Manifest: s.Manifest, Chain: id}, source: s, cluster: c, chain: id, roster: named, now: named.layout, moves: named.moves,
+		outcomes: map[command.Serial][]byte{}, listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{},
+		horizons: map[view.ChainID]time.Time{}, listedFor: map[transferName][]view.Slot{}, sales: newSales()}
 }
 
 type transferName struct {
@@ -283,7 +198,7 @@ func (l *loss) investigate(ctx context.Context, erase []string) (err error) {
 		}
 	}
 	if s.CutAt.IsZero() {
-		if err := l.miss(errors.New("the backup is not of one instant"), allSlots); err != nil {
+		if err := l.miss(errors.New("the backup is not of one instant")); err != nil {
 			return err
 		}
 	}
@@ -295,7 +210,7 @@ func (l *loss) investigate(ctx context.Context, erase []string) (err error) {
 	if err := l.survey(ctx); err != nil {
 		return err
 	}
-	if err := l.miss(l.listInherited(ctx), allSlots); err != nil {
+	if err := l.miss(l.listInherited(ctx)); err != nil {
 		return err
 	}
 	if err := l.expectNoHalfEscaped(); err != nil {
@@ -316,7 +231,7 @@ func (l *loss) investigate(ctx context.Context, erase []string) (err error) {
 			l.outcomes[number] = nil // It was settled before its home moved away. This ends it in rows that the chain will drop.
 			continue
 		}
-		if err := l.tolerate(l.findOutcome(ctx, number), c.Options); err != nil {
+		if err := l.miss(l.findOutcome(ctx, number)); err != nil {
 			return err
 		}
 		l.sales.noteVerdict(parcel, l.outcomes[number])
@@ -325,11 +240,11 @@ func (l *loss) investigate(ctx context.Context, erase []string) (err error) {
 			l.endAndList(number, parcel)
 		}
 	}
-	if err := l.bindElsewhere(ctx); err != nil {
+	if err := l.planElsewhere(ctx); err != nil {
 		return err
 	}
 	l.endErasedPayees()
-	if err := l.tolerate(l.listForErased(ctx), c.Options); err != nil {
+	if err := l.miss(l.listForErased(ctx)); err != nil {
 		return err
 	}
 	slices.Sort(l.inner)
@@ -357,11 +272,11 @@ func (l *loss) survey(ctx context.Context) error {
 		at[s.Chain] = s.To
 		return nil
 	})
-	if err := l.tolerate(err, l.cluster.Options); err != nil { // The feeds go on from wherever that has stopped.
+	if err := l.miss(err); err != nil { // The feeds go on from wherever that has stopped.
 		return err
 	}
 	l.readWhole = make([]bool, len(at))
-	l.archived, l.since, l.idle, l.begun = at, since, make([]bool, len(at)), make([]bool, len(at))
+	l.archived, l.since, l.idle = at, since, make([]bool, len(at))
 	return l.cluster.stage(ctx, "listing transfers", chainsBelow(len(at)), l.surveyFeed)
 }
 
@@ -373,14 +288,7 @@ func (l *loss) surveyFeed(ctx context.Context, other view.ChainID) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.markEarlierRestores()
-	if l.idle[other] && !l.begun[other] {
-		l.AlsoLost = append(l.AlsoLost, other)
-		slices.Sort(l.AlsoLost)
-		if l.cluster.Partial {
-			l.openBefore(other)
-		}
-	}
-	return l.miss(err, l.reachOf(other))
+	return l.miss(err)
 }
 
 // readFeed passes use all that another chain has done and the archive lacks, or else says why it cannot.
@@ -397,8 +305,8 @@ func (l *loss) readFeed(ctx context.Context, other view.ChainID, use func(effect
 	if ended, err := l.hasEndedByTheCut(ctx, other); ended || err != nil {
 		return err
 	}
-	if l.idle[other] = l.hasOnlyTheArchive(ctx, other); l.idle[other] {
-		return nil
+	if l.roster.has(other) || l.cluster.isLostOrSealed(ctx, other) {
+		return l.noteLostToo(other)
 	}
 	_, err := l.cluster.replay(ctx, other, l.archived[other], use)
 	l.readWhole[other] = err == nil
@@ -407,11 +315,26 @@ func (l *loss) readFeed(ctx context.Context, other view.ChainID, use func(effect
 	} else if errors.Is(err, errFellOff) && l.cluster.Partial {
 		l.readRest(ctx, other, use)
 	}
-	if l.idle[other] = errors.Is(err, errGaveUp) && l.hasOnlyTheArchive(ctx, other); l.idle[other] { // It may have been starting.
-		return nil
+	if errors.Is(err, errGaveUp) && l.cluster.isLostOrSealed(ctx, other) { // It may have been starting.
+		return l.noteLostToo(other)
 	}
 	return err
 }
+
+// noteLostToo is for a chain of which only the archive can tell. That is all there is to know if this command restores it too.
+func (l *loss) noteLostToo(other view.ChainID) error {
+	l.idle[other] = true
+	switch {
+	case l.roster.has(other):
+		return nil
+	case l.roster.mayLeaveOut(other):
+		return errors.New("it is lost too, and its disks may have halves of transfers that the archive lacks")
+	}
+	return unnamedError{other}
+}
+
+// isLeftOut reports whether another chain is lost, and is not restored by this command.
+func (l *loss) isLeftOut(other view.ChainID) bool { return l.idle[other] && !l.roster.has(other) }
 
 // beganWithRestore reports whether a chain's feed has a restore from this archive. A restored log has no first
 // entry, so to a reader who has none of that chain's entries yet it looks like a feed that has run out.
@@ -435,17 +358,15 @@ func (l *loss) readRest(ctx context.Context, other view.ChainID, use func(effect
 	})
 }
 
-// hasOnlyTheArchive reports whether another chain is known to be lost too, and to have served nobody since.
-func (l *loss) hasOnlyTheArchive(ctx context.Context, other view.ChainID) bool {
-	chain := l.cluster.chain(other)
+// isLostOrSealed reports whether a chain is lost, or has served nobody since it was.
+func (c *cluster) isLostOrSealed(ctx context.Context, id view.ChainID) bool {
+	chain := c.chain(id)
 	if chain.Lost || chain.Writable || len(chain.Members) == 0 {
 		return chain.Lost
 	}
-	answer, _ := l.cluster.ask(ctx, chain.Members[0], request{Action: actInspect, Chain: other, Backup: noBackup})
+	answer, _ := c.ask(ctx, chain.Members[0], request{Action: actInspect, Chain: id, Backup: noBackup})
 	at := answer.Restoration
-	l.begun[other] = at.UnderWay() && l.isFromThisArchive(other, at)
-	startsOver := l.source.cutOfLoss(at.Backup) != "" || l.cluster.StartOver && isLossOf(anyLoss.FindString(at.Backup), at.Backup)
-	return l.begun[other] || at.UnderWay() && startsOver // Its restore has yet to do that.
+	return at.UnderWay() && isLossOf(anyLoss.FindString(at.Backup), at.Backup)
 }
 
 func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {
@@ -596,12 +517,12 @@ func (l *loss) lacksSlots() (bool, error) {
 		case !move.Ordered: // It has touched neither chain, and waits until both are whole.
 		case lacks && move.From == l.chain && l.cluster.isLost(move.To):
 			// Only a chain's word ends a move (S7), so the source comes back with all its slots and then cancels it.
-			return true, l.miss(fmt.Errorf("chain %d is lost too, and may have served slots %d-%d", move.To, move.Slots[0], move.Slots[1]), l.reachOf(move.To))
+			return true, l.miss(fmt.Errorf("chain %d is lost too, and may have served slots %d-%d", move.To, move.Slots[0], move.Slots[1]))
 		case lacks && (move.To == l.chain || move.From == l.chain):
 			return false, fmt.Errorf("slots %d-%d were moving from chain %d to chain %d; restore the other chain if that is lost too, "+
 				"and run this again once `picket status` shows no such move", move.Slots[0], move.Slots[1], move.From, move.To)
 		case move.To == l.chain:
-			return false, l.miss(fmt.Errorf("it was being given slots %d-%d, and may have served them", move.Slots[0], move.Slots[1]), allSlots)
+			return false, l.miss(fmt.Errorf("it was being given slots %d-%d, and may have served them", move.Slots[0], move.Slots[1]))
 		}
 	}
 	return lacks, nil
@@ -623,7 +544,6 @@ func (l *loss) noteDelivery(away view.ChainID, d command.Delivered, slot *view.S
 		return
 	} else if d.Origin == l.chain && command.IsUnsettled(l.excerpt.State(), d.Number) {
 		l.outcomes[d.Number] = d.Outcome()
-		l.noteHalfStands(d.Number)
 		return
 	} else if d.Origin == l.chain && d.Number <= l.lastKept() || slot != nil && l.undoes(away, *slot) { // Both halves stand, or none.
 		return
@@ -736,7 +656,7 @@ func (l *loss) searchBack(ctx context.Context, id view.ChainID, found func(*comm
 
 // complete does what no client may come before, once the chain has all its rows. It does no harm to do any of it twice.
 func (l *loss) complete(ctx context.Context, f *filler) error {
-	chunks, err := inChunks(append(awaiting(nil), l.receipts...)) // No other restore may open it meanwhile.
+	chunks, err := inChunks(slices.Concat(command.BlindSpotRows(l.BlindSpots), l.receipts))
 	if err != nil {
 		return err
 	}

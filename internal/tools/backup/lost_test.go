@@ -301,9 +301,7 @@ func TestRestoreTwoLostChains(t *testing.T) {
 	must(t, err)
 
 	want := int64(2 * each)
-	for _, id := range []view.ChainID{lost, other} {
-		mended, err := backup.RestoreChain(ctx, s.options(), dir, id, nil)
-		must(t, err)
+	for _, mended := range s.restoreBoth(s.options(), dir) {
 		for _, c := range mended.Crossings {
 			want += map[string]int64{"home": 1, "away": -1}[c.Undone]
 		}

@@ -20,7 +20,7 @@ func (l *loss) expectNoLaterOwner(ctx context.Context) error {
 		}
 		target := command.NewExcerpt(nil)
 		if err := l.replayArchived(ctx, move.To, target.Apply); err != nil {
-			return l.tolerate(err, l.cluster.Options)
+			return l.miss(err)
 		}
 		if target.Tenure.Stage == view.Acquired && target.Tenure.Move.From == l.chain {
 			return fmt.Errorf("chain %d has taken over slots %d-%d, and the archive has their later writes there; "+

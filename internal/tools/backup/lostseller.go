@@ -11,11 +11,11 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
-// An away half that was done, and that another lost chain lacks, is delivered again once that chain serves. If its keys
-// then refused it, the home would be refunded while the payees keep their pay. So it is first tried on the archive (B11).
+// A sale whose payee has been paid is done, and its home settles it so. If another lost chain lacks the away half,
+// the restore runs that there while both chains are sealed, or else lists it. No courier ever gets to ask again (B11).
 
-// bindElsewhere leaves pending the halves that can be done again. It settles the rest as done, and lists them.
-func (l *loss) bindElsewhere(ctx context.Context) error {
+// planElsewhere lists the halves that cannot be done again, and leaves the rest to rerunElsewhere.
+func (l *loss) planElsewhere(ctx context.Context) error {
 	byChain := map[view.ChainID][]command.Serial{}
 	for _, number := range slices.Sorted(maps.Keys(l.sales.elsewhere)) {
 		other := l.now.ChainOf(l.sales.elsewhere[number].Away())
@@ -23,27 +23,28 @@ func (l *loss) bindElsewhere(ctx context.Context) error {
 	}
 	for _, other := range slices.Sorted(maps.Keys(byChain)) {
 		refused, err := l.refusedByArchive(ctx, other, byChain[other])
-		if err := l.tolerate(err, l.cluster.Options); err != nil {
+		if err != nil {
 			return err
 		}
 		for _, number := range byChain[other] {
-			name, parcel := transferName{l.chain, number}, l.sales.elsewhere[number]
-			if refused[number] && !l.listed[name] {
-				l.sales.givenUp[number] = len(l.Crossings)
+			parcel := l.sales.elsewhere[number]
+			switch {
+			case l.roster.has(other) && !refused[number]:
+				continue
+			case l.isLeftOut(other):
+				l.list(transferName{l.chain, number}, Crossing{ID: parcel.ID(), Undone: "verdict", Steps: parcel.Steps()})
+			default:
 				l.listAwayHalf(number, parcel)
-			} else {
-				delete(l.outcomes, number)
-				l.list(name, Crossing{ID: parcel.ID(), Undone: "verdict", Steps: parcel.Steps()})
 			}
+			delete(l.sales.elsewhere, number)
 		}
 	}
 	return nil
 }
 
-// refusedByArchive returns the halves that another chain will not take once it is restored. It can tell only
-// if this chain waits for that restore, since the other's disks could otherwise come back with the halves done.
+// refusedByArchive returns the halves that another chain's restored keys will not allow, so that --check lists them too.
 func (l *loss) refusedByArchive(ctx context.Context, other view.ChainID, numbers []command.Serial) (map[command.Serial]bool, error) {
-	if !l.idle[other] || l.cluster.Partial && !l.begun[other] {
+	if !l.roster.has(other) {
 		return nil, nil
 	}
 	rehearsal := command.NewRehearsal(slices.Collect(maps.Values(l.sales.elsewhere)))
@@ -80,10 +81,19 @@ func (l *loss) replayArchived(ctx context.Context, other view.ChainID, apply fun
 	})
 }
 
-// noteHalfStands is for a delivery that shows only because its chain's disks have come back during this run.
-func (l *loss) noteHalfStands(number command.Serial) {
-	if line, listed := l.sales.givenUp[number]; listed {
-		l.Crossings[line].Undone = "verdict"
-		l.sales.relist = true
+// rerunElsewhere comes once every lost chain has its rows. A half runs once, since the other chain's inbox keeps its outcome.
+func (l *loss) rerunElsewhere(ctx context.Context, sealed map[view.ChainID]*filler) error {
+	listed := len(l.Crossings)
+	for _, number := range slices.Sorted(maps.Keys(l.sales.elsewhere)) {
+		parcel := l.sales.elsewhere[number]
+		r := request{Action: actDeliverFrom, Origin: l.chain, Transfer: number, Label: parcel.Label()}
+		answer, err := sealed[l.now.ChainOf(parcel.Away())].step(ctx, r, parcelRow(parcel))
+		if err != nil {
+			return err
+		} else if answer.Outcome != nil && !command.IsDone(answer.Outcome) {
+			l.listAwayHalf(number, parcel)
+		}
 	}
+	l.relistBeyond(listed)
+	return nil
 }

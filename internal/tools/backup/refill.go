@@ -40,11 +40,11 @@ func (l *loss) filling() filling {
 	s := l.source
 	switch g := l.gathered; {
 	case g != nil:
-		return filling{g.chunks, g.size, g.size(l.chain), l.finish}
+		return filling{g.chunks, g.size, g.size(l.chain), l.complete}
 	case !l.getsOwnChunks():
-		return filling{s.chunks, s.size, s.size(l.chain), l.finish}
+		return filling{s.chunks, s.size, s.size(l.chain), l.complete}
 	}
-	return filling{l.ownChunks, s.size, s.size(l.chain), l.finish}
+	return filling{l.ownChunks, s.size, s.size(l.chain), l.complete}
 }
 
 // ownChunks is the supply for a chain whose own files have all of its slots, and may have others.

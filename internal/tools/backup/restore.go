@@ -36,7 +36,7 @@ type Restored struct {
 	// Lacking are the backup's chains for want of which those are sealed.
 	Lacking []view.ChainID
 	// BlindSpots are where the backup may have a transfer's away half and lack its request ID.
-	BlindSpots []command.BlindSpot
+	BlindSpots []view.Range
 }
 
 // Restore fills an empty cluster from a backup, or carries on where an earlier call stopped.
@@ -287,6 +287,8 @@ type filler struct {
 	head headLink
 	r    request
 	at   kv.Restoration // as the head last said
+	// opened, which load sets, reports the last of the progress.
+	opened func()
 }
 
 // step sends a request that is no chunk.
@@ -314,8 +316,17 @@ func (f *filler) send(ctx context.Context, act action, effects kv.Batch, last bo
 
 // fill sends a sealed chain the chunks that it lacks, and opens it.
 func (c *cluster) fill(ctx context.Context, with filling, r request) error {
-	f, shown := &filler{head: headLink{cluster: c}, r: r}, int64(0)
+	f := &filler{head: headLink{cluster: c}, r: r}
 	defer f.head.close()
+	if err := f.load(ctx, with); err != nil {
+		return err
+	}
+	return f.open(ctx)
+}
+
+// load does all that comes before the opening.
+func (f *filler) load(ctx context.Context, with filling) error {
+	c, r, shown := f.head.cluster, f.r, int64(0)
 	progress := func(reached int64) { // A new attempt reads the files from their start.
 		c.report(Progress{Stage: "restoring", Done: max(reached-shown, 0), Total: with.total, InBytes: true})
 		shown = max(shown, reached)
@@ -351,32 +362,26 @@ func (c *cluster) fill(ctx context.Context, with filling, r request) error {
 		}
 	}
 	f.r.Extra = true
-	if with.finish != nil && !f.at.Done {
-		if err := with.finish(ctx, f); err != nil {
-			return err
-		}
+	f.opened = func() { progress(with.size(r.Chain)) }
+	if with.finish == nil || f.at.Done {
+		return nil
 	}
-	if err := f.open(ctx); err != nil {
-		return err
-	}
-	progress(with.size(r.Chain))
-	return nil
+	return with.finish(ctx, f)
 }
 
-// open ends the restore.
+// open ends the restore, after load.
 func (f *filler) open(ctx context.Context) error {
-	f.r.Extra = true
 	for c := f.head.cluster; !f.at.Done; {
-		var last kv.Batch
 		if f.r.AfterLoss {
 			c.refresh(ctx)
-			f.r.Clocks, last = []time.Time{time.Now(), c.status.Load().Time}, awaiting(nil)
+			f.r.Clocks = []time.Time{time.Now(), c.status.Load().Time}
 			f.r.Retention = c.status.Load().Settings.RequestRetention
 		}
-		if err := f.add(ctx, last, true); err != nil {
+		if err := f.add(ctx, nil, true); err != nil {
 			return err
 		}
 	}
+	f.opened()
 	return nil
 }
 

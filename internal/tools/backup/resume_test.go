@@ -243,20 +243,10 @@ func TestTwoInterruptedChainsBothCarryOn(t *testing.T) {
 	_, err := backup.Take(ctx, s.options(), dir)
 	must(t, err)
 	s.loseAll()
-	if said, code := s.runFor(time.Minute, "restore", dir, "--chain=0", "--check"); code != 3 || !strings.Contains(said, "INCOMPLETE unless chains [1]") {
-		t.Errorf("while the other chain's disks may yet come back, it exits with %d:\n%s", code, said)
-	}
-	for _, id := range []view.ChainID{lost, other} {
-		interrupted, interrupt := context.WithCancel(ctx)
-		_, err = backup.RestoreChain(interrupted, s.atStage("restoring", interrupt), dir, id, nil)
-		expectError(t, err, "run it again")
-		_, err = s.Await(ctx, func(s *control.Status) bool { return s.Chains[id].Health == "restoring" })
-		must(t, err)
-	}
-	for _, id := range []view.ChainID{lost, other} {
-		_, err = backup.RestoreChain(ctx, s.options(), dir, id, nil)
-		must(t, err)
-	}
+	s.expectExit(1, "add 1 to --chain", "restore", dir, "--chain=0", "--check")
+	s.expectOutput([]string{"would restore chain 0", "would restore chain 1"}, "restore", dir, "--chain=0,1", "--check")
+	s.interruptBoth(dir)
+	s.expectOutput([]string{"restored chain 0", "restored chain 1"}, "restore", dir, "--chain=1", "--chain=0")
 	s.expectSaves(written)
 }
 
@@ -443,13 +433,10 @@ func TestALostChainErasesAPlayerWithTransfersPending(t *testing.T) {
 	stop()
 	s.loseAll()
 
-	mended, err := backup.RestoreChain(ctx, s.options(), dir, lost, []string{ann})
-	must(t, err)
+	mended := s.restoreBoth(s.options(), dir, ann)[lost]
 	if !slices.ContainsFunc(mended.Crossings, func(c backup.Crossing) bool { return c.ID == undelivered['2'] && c.Undone == "outcome" }) {
 		t.Errorf("%s is not among %v", undelivered['2'], mended.Crossings)
 	}
-	_, err = backup.RestoreChain(ctx, s.options(), dir, other, nil)
-	must(t, err)
 	must(t, s.store.Transfer(ctx, gift(undelivered['0'], ann, neighbour, 1)))
 	must(t, s.store.Transfer(ctx, gift(undelivered['1'], neighbour, ann, 1)))
 	if found, err := s.store.Exists(ctx, ann); found || err != nil {
@@ -509,9 +496,7 @@ func TestKillsAndDamage(t *testing.T) {
 			a.stop()
 			traffic.stop()
 			old.loseAll()
-			for _, chain := range []string{"0", "1"} {
-				old.finishDespiteKills(random, "is not lost", "restore", location, "--rate=2MiB", "--chain", chain)
-			}
+			old.finishDespiteKills(random, "is not lost", "restore", location, "--rate=2MiB", "--chain=0,1")
 			expectAll(old)
 			old.KillAll()
 			damageEachFile(t, random, location, dir)

@@ -22,16 +22,13 @@ type sales struct {
 	rehearsed []request
 	// elsewhere are the away halves that were done, and that other chains have lost.
 	elsewhere map[command.Serial]command.Parcel
-	// givenUp are those that cannot be done again, with their index in Crossings. relist says that one has turned up since it was listed.
-	givenUp map[command.Serial]int
-	relist  bool
 	// later are the listed parts of sales whose take is undone.
 	later []listedTransfer
 }
 
 func newSales() sales {
 	return sales{verdicts: map[string][]byte{}, rerun: map[command.Serial]command.Parcel{},
-		elsewhere: map[command.Serial]command.Parcel{}, givenUp: map[command.Serial]int{}}
+		elsewhere: map[command.Serial]command.Parcel{}}
 }
 
 // payeesFirst orders parcels so that a verdict is found before the away half that it binds.
@@ -139,33 +136,31 @@ func (l *loss) rerunAwayHalves(ctx context.Context, f *filler) error {
 			l.listAwayHalf(r.Transfer, l.sales.rerun[r.Transfer])
 		}
 	}
-	if len(l.Crossings) > listed && l.cluster.Listed != nil {
-		l.cluster.Listed(&l.Mended)
-	}
+	l.relistBeyond(listed)
 	return nil
 }
 
-// listUnpaid finds the parts of the later sales that no other chain has had. It starts afresh after each survey.
+// relistBeyond tells the operator again, if the list has grown past so many lines.
+func (l *loss) relistBeyond(listed int) {
+	if len(l.Crossings) > listed && l.cluster.Listed != nil {
+		l.cluster.Listed(&l.Mended)
+	}
+}
+
+// listUnpaid finds the parts of the later sales that no other chain has had.
 func (l *loss) listUnpaid() {
 	unpaid := map[transferName]Unpaid{}
 	for _, t := range l.sales.later {
 		for i, part := range t.Sale.Parts {
 			name := transferName{t.Home, t.Number - command.Serial(t.Sale.Own) + command.Serial(i)}
 			if !l.listed[name] && unpaid[name].Steps == "" {
-				unpaid[name] = Unpaid{ID: string(t.ID), SalePart: part, Unsure: l.mayBeUnread(part.Slot), Erased: l.erasedIn(part.Slot, *t.HomeSlot)}
+				unpaid[name] = Unpaid{ID: string(t.ID), SalePart: part, Unsure: l.Unlisted != nil && !l.slots().Has(part.Slot), Erased: l.erasedIn(part.Slot, *t.HomeSlot)}
 			}
 		}
 	}
-	l.Unpaid = nil
 	for _, name := range slices.SortedFunc(maps.Keys(unpaid), transferName.compare) {
 		l.Unpaid = append(l.Unpaid, unpaid[name])
 	}
-}
-
-// mayBeUnread reports whether another chain may have done more in a slot than the restore has seen.
-func (l *loss) mayBeUnread(slot view.Slot) bool {
-	mayHaveServed := func(other view.ChainID) bool { return l.reachOf(other).Has(slot) }
-	return !l.slots().Has(slot) && (l.Unlisted != nil || slices.ContainsFunc(l.AlsoLost, mayHaveServed))
 }
 
 // erasedIn returns the keys whose tags the restore erases in any of the slots.

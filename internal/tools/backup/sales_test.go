@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/model/view"
-	"github.com/tallow-arcade/picket/internal/net/control"
 	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
@@ -86,36 +83,21 @@ func TestASaleRunsAgainAfterTheRefundThatItWaitedFor(t *testing.T) {
 	stageAWaitingSale(t, true, nil)
 }
 
-// B11. Only chain 2 knows of the refund, and its disks are not mounted during the first run.
+// B11. Only chain 2's disks knew of the refund that the half needs.
 //
 //ci:long
 func TestASecondRunListsTheHalfThatTheFirstGaveUp(t *testing.T) {
 	stageAWaitingSale(t, true, func(s *shop, dir string) {
-		status, err := s.Status(clustertest.Context(t))
+		s.loseOnly(0, 2)
+		interrupted, interrupt := context.WithCancel(clustertest.Context(t))
+		defer interrupt()
+		options := s.options()
+		options.Network = watchful{options.Network, `"action":"settle"`, interrupt}
+		_, err := backup.RestoreChains(interrupted, options, dir, []view.ChainID{0, 2}, nil)
+		expectError(t, err, "run it again")
+		mended, err := backup.RestoreChains(clustertest.Context(t), s.options(), dir, []view.ChainID{0, 2}, nil)
 		must(t, err)
-		nodes := slices.Concat(status.Chain(0).Members, status.Chain(2).Members)
-		restart := func(names []string, change func(disk string) error) {
-			for _, name := range names {
-				s.Process(name).Kill()
-			}
-			for _, name := range names {
-				must(t, errors.Join(change(s.Process(name).Dir), s.Process(name).Start()))
-			}
-		}
-		for _, isMounted := range []bool{false, true} {
-			if isMounted {
-				restart(status.Chain(2).Members, func(disk string) error { return errors.Join(os.RemoveAll(disk), os.Rename(disk+".kept", disk)) })
-			} else {
-				restart(nodes, func(disk string) error { return os.Rename(disk, disk+".kept") })
-			}
-			_, err = s.Await(clustertest.Context(t), func(s *control.Status) bool {
-				return s.Chain(0).Lost != isMounted && s.Chain(2).Lost != isMounted && s.Chain(2).Writable == isMounted
-			})
-			must(t, err)
-			mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, 0, nil)
-			must(t, err)
-			s.expectUndone(mended, map[string]string{"sale": "away"})
-		}
+		s.expectUndone(mended[0], map[string]string{"sale": "away"})
 	})
 }
 
@@ -216,10 +198,10 @@ func (s *shop) takeDown(id view.ChainID) (revive func()) {
 	}
 }
 
-// B11
+// B11. The seller's chain is restored too, so nothing can yet turn up that he was paid.
 //
 //ci:long
-func TestAPartInAnotherLostChainMayHaveBeenPaid(t *testing.T) {
+func TestAPartInAnotherLostChainIsUnpaid(t *testing.T) {
 	const buyer, seller, smith = "{b}coins", "{c}coins", "{a}coins" // in chains 0, 1 and 2
 	s := startInPairs(t, 3)
 	s.commit(client.NewTxn().Set(buyer, "1000"))
@@ -227,9 +209,7 @@ func TestAPartInAnotherLostChainMayHaveBeenPaid(t *testing.T) {
 	must(t, s.store.Transfer(clustertest.Context(t), gift("sale", buyer, seller, 270).Give(buyer, smith, 10)))
 	s.loseOnly(0, 1)
 	check.DryRun = true
-	mended, err := backup.RestoreChain(clustertest.Context(t), check, dir, 0, nil)
-	must(t, err)
-	if len(mended.Unpaid) != 1 || !mended.Unpaid[0].Unsure {
+	if mended := s.restoreBoth(check, dir)[0]; len(mended.Unpaid) != 1 || mended.Unpaid[0].Unsure {
 		t.Errorf("it lists %+v as unpaid", mended.Unpaid)
 	}
 }
@@ -252,10 +232,13 @@ func TestAPendingSaleReachesASellerWhoseChainWasLostToo(t *testing.T) {
 	isDone := func() bool { return s.store.Transfer(clustertest.Context(t), sale) == nil }
 	eventually(t, "the sale is done", isDone)
 	s.loseOnly(0, 1)
-	for id, want := range []map[string]string{{"sale": "verdict"}, nil} {
-		mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, view.ChainID(id), nil)
-		must(t, err)
-		s.expectUndone(mended, want)
+	interrupted, interrupt := context.WithCancel(clustertest.Context(t))
+	options := s.options()
+	options.Network = watchful{options.Network, `"deliver-from"`, interrupt} // The half is done before any client can take its goods.
+	_, err := backup.RestoreChains(interrupted, options, dir, both, nil)
+	expectError(t, err, "run it again")
+	for _, mended := range s.restoreBoth(s.options(), dir) {
+		s.expectUndone(mended, nil)
 	}
 	eventually(t, "the sale is done again", isDone)
 	s.expectNumber(buyer, 720)
@@ -268,7 +251,7 @@ func TestAPendingSaleReachesASellerWhoseChainWasLostToo(t *testing.T) {
 //ci:long
 func TestASaleStaysDoneThoughItsRestoredSellerLacksTheGoods(t *testing.T) {
 	const buyer, seller, smith = "{b}coins", "{c}coins", "{a}coins" // in chains 0, 1 and 2
-	for _, order := range [][]view.ChainID{{0, 1}, {1, 0}} {
+	for _, partial := range []bool{false, true} {
 		dir, s := t.TempDir(), startInPairs(t, 3)
 		s.commit(client.NewTxn().Set(buyer, "1000"))
 		s.awaitOwnNodes()
@@ -289,9 +272,9 @@ func TestASaleStaysDoneThoughItsRestoredSellerLacksTheGoods(t *testing.T) {
 		isDone := func() bool { return s.store.Transfer(clustertest.Context(t), sale) == nil }
 		eventually(t, "the sale is done", isDone)
 		s.loseOnly(0, 1)
-		for _, id := range order {
-			mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, id, nil)
-			must(t, err)
+		options := s.options()
+		options.Partial = partial
+		for id, mended := range s.restoreBoth(options, dir) {
 			s.expectUndone(mended, []map[string]string{{"sale": "away"}, nil}[id])
 		}
 		eventually(t, "the sale is still done", isDone)

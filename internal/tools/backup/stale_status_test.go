@@ -13,16 +13,12 @@ import (
 
 // The chain shows as lost when the dry run begins. It is then restored and trades, and the managers go.
 func TestAnOldStatusDoesNotPassAnOpenChainForLost(t *testing.T) {
-	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
 	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
 	s.commit(client.NewTxn().Set(bob, "100"))
 	_, err := backup.Take(ctx, s.options(), dir)
 	must(t, err)
-	s.loseAll()
-	partial := s.options()
-	partial.Partial = true
-	_, err = backup.RestoreChain(ctx, partial, dir, other, nil)
-	must(t, err)
+	s.loseChain()
 
 	dry, giveUp := context.WithCancel(ctx)
 	defer giveUp()

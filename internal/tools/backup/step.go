@@ -26,7 +26,7 @@ type step struct {
 }
 
 var steps = []action{actInspect, actSeal, actUnseal, actStartOver, actFill, actInstall, actRestoreTag, actSealTag, actFillTag, actCheckTag,
-	actReport, actKeepListings, actRecall, actDeliver, actSettle, actErase, actTrustIDs}
+	actReport, actKeepListings, actRecall, actDeliver, actDeliverFrom, actSettle, actErase, actTrustIDs}
 
 var errNearlyFull = errors.New("nearly full")
 
@@ -97,8 +97,10 @@ func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (reply
 
 func (s *step) isWellFormed() bool {
 	switch s.Action {
-	case actRecall, actTrustIDs:
+	case actRecall:
 		return s.Backup == ""
+	case actTrustIDs: // With a Cut, an earlier release asks to remove only some of the blind spots.
+		return s.Backup == "" && s.Cut == ""
 	case actReport:
 		return s.Backup == "" && areReports(s.rows)
 	case actKeepListings:
@@ -119,7 +121,7 @@ func (s *step) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
 	s.answer = reply{Restoration: kv.RestorationOf(state)}
 	sealed := s.answer.Restoration.UnderWay()
 	if s.Action == actInspect {
-		s.answer.Awaits, s.answer.Ended = awaitedBy(state), endedIn(state)
+		s.answer.Ended = endedIn(state)
 	}
 	if effects, s.refused = s.run(state, turn); turn.Budget.Spent() {
 		return nil
@@ -139,7 +141,7 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 	case s.Action == actCheckTag:
 		return nil, command.CheckNotErased(state, s.Tag, s.rows)
 	case s.Action == actTrustIDs:
-		effects = command.ForgetBlindSpots(state, s.Cut)
+		effects = command.ForgetBlindSpots(state)
 		s.answer.WasBlind = len(effects) > 0
 		return effects, nil
 	case s.Action == actRecall:
@@ -175,6 +177,9 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 			err = s.recallSettled(state, turn)
 		}
 		return effects, err
+	case s.Action == actDeliverFrom:
+		effects, s.answer.Outcome, err = command.DeliverFrom(state, turn, s.Origin, s.Transfer, s.Label, parcelInRow(s.rows))
+		return effects, err
 	case s.Action == actSettle:
 		return s.settle(state, turn)
 	case s.Action == actErase:
@@ -184,23 +189,32 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 	return nil, nil
 }
 
-// parcelRow wraps a parcel for actDeliver, which only rows may follow. It is never stored.
+// parcelRow wraps a parcel for actDeliver or actDeliverFrom, which only rows may follow. It is never stored.
 func parcelRow(parcel command.Parcel) (rows kv.Batch) {
-	rows.Add(kv.Op{Kind: kv.Put, Key: awaitsKey, Value: parcel.Pack()})
+	rows.Add(kv.Op{Kind: kv.Put, Key: sealedKey, Value: parcel.Pack()})
 	return rows
+}
+
+// parcelInRow returns nil for no rows.
+func parcelInRow(rows kv.Batch) []byte {
+	for op := range rows.Ops() {
+		return op.Value
+	}
+	return nil
 }
 
 // recallSettled says what an earlier run has done with a parcelRow's transfer.
 func (s *step) recallSettled(state kv.Reader, turn kv.Turn) error {
-	for op := range s.rows.Ops() {
-		outcome, forgotten, err := command.Recall(state, turn, s.Chain, s.Transfer, s.Label, op.Value)
-		if err != nil {
-			return err
-		}
-		s.answer.GivenUp = !forgotten && (outcome == nil || !command.IsDone(outcome))
+	if len(s.rows) == 0 {
+		return nil
 	}
-	return nil
+	outcome, forgotten, err := command.Recall(state, turn, s.Chain, s.Transfer, s.Label, parcelInRow(s.rows))
+	s.answer.GivenUp = !forgotten && (outcome == nil || !command.IsDone(outcome))
+	return err
 }
+
+// sealedKey has what a lost chain must remember only until it opens. Earlier releases noted there whom it waited for.
+var sealedKey = []byte{kv.SpaceChain, 'w'}
 
 func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	at, rows := &s.answer.Restoration, s.rows
@@ -233,6 +247,7 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	} else if !s.AfterLoss {
 		return append(effects, kv.ForgetRestoredEpoch()...), nil
 	}
+	effects.Add(kv.Op{Kind: kv.Clear, Key: sealedKey})
 	effects = append(effects, forgetEnded(state)...)
 	effects = append(effects, kv.NoteRestoredEpoch(turn.Restart.Epoch)...)
 	return append(effects, s.refuseEarlierIDs(state, turn)...), nil

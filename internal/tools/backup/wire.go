@@ -89,11 +89,13 @@ const (
 	// actDeliver runs the away half of a Transfer from a sealed chain to itself, and gets its Outcome.
 	// If parcelRow follows, it also learns whether an earlier run has GivenUp that half.
 	actDeliver action = "deliver"
+	// actDeliverFrom runs the away half of another lost chain's Transfer in a sealed chain, and gets its Outcome. parcelRow follows.
+	actDeliverFrom action = "deliver-from"
 	// actSettle ends a Transfer in a sealed chain's outbox, and is followed by its outcome, if that is known.
 	actSettle action = "settle"
 	// actErase erases a Tag in a sealed chain, and is repeated while there is More.
 	actErase action = "erase"
-	// actTrustIDs removes an open chain's blind spots, or only those that last until the restore named in Cut, and learns whether it WasBlind.
+	// actTrustIDs removes an open chain's blind spots, and learns whether it WasBlind.
 	actTrustIDs action = "trust-ids"
 )
 
@@ -156,8 +158,6 @@ type reply struct {
 	Tenure *view.Tenure `json:"tenure,omitempty"`
 	// Time is the node's at the end of a hold, if it has one that it trusts. Earlier releases do not say.
 	Time timeRange `json:"time,omitzero"`
-	// Awaits are the lost chains for which a restored one stays sealed.
-	Awaits awaited `json:"awaited,omitempty"`
 	// Ended are the transfers that a sealed chain has ended with no outcome.
 	Ended []command.Serial `json:"ended,omitempty"`
 	// Unfinished says why a staged tag has left its chain sealed.

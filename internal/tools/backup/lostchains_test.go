@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,8 +23,30 @@ import (
 	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
-// The other chain's disks are only unmounted.
-func TestARestoredChainWaitsForOneThatMayComeBack(t *testing.T) {
+var both = []view.ChainID{lost, other}
+
+func (s *shop) restoreBoth(options backup.Options, dir string, erase ...string) []*backup.Mended {
+	s.t.Helper()
+	mended, err := backup.RestoreChains(clustertest.Context(s.t), options, dir, both, erase)
+	must(s.t, err)
+	return mended
+}
+
+// interruptBoth leaves both chains sealed.
+func (s *shop) interruptBoth(dir string) {
+	s.t.Helper()
+	interrupted, interrupt := context.WithCancel(clustertest.Context(s.t))
+	defer interrupt()
+	_, err := backup.RestoreChains(interrupted, s.atStage("restoring", interrupt), dir, both, nil)
+	expectError(s.t, err, "run it again")
+	_, err = s.Await(clustertest.Context(s.t), func(s *control.Status) bool {
+		return s.Chains[lost].Health == "restoring" && s.Chains[other].Health == "restoring"
+	})
+	must(s.t, err)
+}
+
+// B4. The other chain's disks are only unmounted.
+func TestNoChainIsRestoredAheadOfOneThatMayComeBack(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
 	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
 	s.commit(client.NewTxn().Set(ann, "100"))
@@ -31,9 +54,8 @@ func TestARestoredChainWaitsForOneThatMayComeBack(t *testing.T) {
 	must(t, errors.Join(err, s.store.Transfer(ctx, gift("sent", ann, bob, 10)), s.store.Transfer(ctx, gift("got", bob, ann, 3))))
 	mount := s.loseAllButKeepDisks()
 
-	mended, err := backup.RestoreChain(ctx, s.options(), dir, lost, nil)
-	if must(t, err); !mended.Waits {
-		t.Error("it does not say that it waits")
+	for _, flags := range [][]string{nil, {"--partial"}} {
+		s.expectExit(1, "add 1 to --chain, so that all lost chains are restored together; nothing was changed", append([]string{"restore", dir, "--chain=0"}, flags...)...)
 	}
 	for _, node := range s.Nodes() {
 		if reply, err := direct(t, node, "GET", ann); err == nil {
@@ -70,8 +92,22 @@ func (s *shop) loseAllButKeepDisks() (mount func()) {
 	}
 }
 
-// The archive gets further while the first chain waits, as when the other's disks come back for a moment.
-func TestAWaitingChainIsNotOpenedPastWhatItHasRead(t *testing.T) {
+// The other chain's disks come back once the lists are made, so the first chain must not open with its list.
+func TestNoChainOpensIfAnothersDisksComeBackAmidTheirRestore(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
+	s.commit(client.NewTxn().Set(ann, "100"))
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, errors.Join(err, s.store.Transfer(ctx, gift("sent", ann, bob, 10)), s.store.Transfer(ctx, gift("got", bob, ann, 3))))
+	mount, options := sync.OnceFunc(s.loseAllButKeepDisks()), s.options()
+	options.Listed = func(*backup.Mended) { mount() }
+	_, err = backup.RestoreChains(ctx, options, dir, both, nil)
+	expectError(t, err, "chain 1: its disks have come back")
+	s.expectListedOnce(s.options(), dir, ann, bob)
+}
+
+// The archive gets further between the reading of the two chains, as when it stores its last round just then.
+func TestNoChainIsRestoredPastWhatAnotherHasReadOfIt(t *testing.T) {
 	ctx, dir, shorter, s := clustertest.Context(t), t.TempDir(), t.TempDir(), start(t, cluster.Config{})
 	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
 	s.commit(client.NewTxn().Set(ann, "100"))
@@ -83,14 +119,16 @@ func TestAWaitingChainIsNotOpenedPastWhatItHasRead(t *testing.T) {
 	must(t, errors.Join(os.CopyFS(shorter, os.DirFS(dir)), os.RemoveAll(shorter+"/recent")))
 	s.loseAll()
 
-	_, err := backup.RestoreChain(ctx, s.options(), shorter, lost, nil)
-	must(t, err)
-	mended, err := backup.RestoreChain(ctx, s.options(), dir, other, nil)
-	if must(t, err); len(mended.Opened) > 0 || len(mended.StillSealed) != 1 {
-		t.Fatalf("it has opened %v, and left %v sealed", mended.Opened, mended.StillSealed)
+	grow, options := sync.OnceValue(func() error { return os.CopyFS(shorter+"/recent", os.DirFS(dir+"/recent")) }), s.options()
+	options.Progress = func(p backup.Progress) {
+		if p.Stage == "listing transfers" && grow() != nil {
+			t.Error(grow())
+		}
 	}
-	_, err = backup.RestoreChain(ctx, s.options(), dir, lost, nil)
-	must(t, errors.Join(err, s.store.Transfer(ctx, gift("sent", ann, bob, 10))))
+	for _, mended := range s.restoreBoth(options, shorter) {
+		s.expectUndone(mended, nil)
+	}
+	must(t, s.store.Transfer(ctx, gift("sent", ann, bob, 10)))
 	s.expectNumber(ann, 90)
 	s.expectNumber(bob, 10)
 }
@@ -106,25 +144,19 @@ func (s *shop) awaitArchived(dir string, id view.ChainID) {
 }
 
 func TestASealedChainIsKnownAsSuchWhileAMemberJoins(t *testing.T) {
-	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
+	dir, s := t.TempDir(), start(t, cluster.Config{})
 	a := s.startRounds(s.options(), dir)
 	ann := s.on(lost, 0, "coins")
 	s.commit(client.NewTxn().Set(ann, "100"))
 	s.awaitArchived(dir, lost)
 	a.stop()
 	s.loseAll()
+	s.interruptBoth(dir)
 	options := s.options()
-	_, err := backup.RestoreChain(ctx, options, dir, lost, nil)
-	must(t, err)
-	_, err = s.Await(ctx, func(s *control.Status) bool { return s.Chains[lost].Health == "restoring" })
-	must(t, err)
 	options.Network = amidChange{options.Network}
-	_, err = backup.RestoreChain(ctx, options, dir, lost, nil)
-	must(t, err)
-	mended, err := backup.RestoreChain(ctx, s.options(), dir, other, nil)
-	if must(t, err); len(mended.StillSealed) > 0 {
-		t.Errorf("it says that %v are still sealed", mended.StillSealed)
-	}
+	_, err := backup.RestoreChain(clustertest.Context(t), options, dir, lost, nil)
+	expectError(t, err, "add 1 to --chain")
+	s.restoreBoth(options, dir)
 	s.expectNumber(ann, 100)
 }
 
@@ -151,62 +183,50 @@ func TestAChainThatOpensMeanwhileIsNotCalledErased(t *testing.T) {
 	_, err := backup.Take(ctx, s.options(), dir)
 	must(t, err)
 	s.loseAll()
-	_, err = backup.RestoreChain(ctx, s.options(), dir, lost, nil)
-	must(t, err)
-	options := s.options()
-	options.Listed = func(*backup.Mended) {
-		_, err := backup.RestoreChain(ctx, s.options(), dir, other, nil)
-		must(t, err)
-	}
-	_, err = backup.RestoreChain(ctx, options, dir, lost, []string{ann})
+	options, anotherRun := s.options(), sync.OnceFunc(func() { s.restoreBoth(s.options(), dir) })
+	options.Listed = func(*backup.Mended) { anotherRun() }
+	_, err = backup.RestoreChains(ctx, options, dir, both, []string{ann})
 	expectError(t, err, "may NOT be erased")
 }
 
-// The other chain's restore opens this one, just before this run reads the other's feed for the first time, or the second.
+// Another run opens the chain, just before this one reads the other's feed.
+func TestAChainThatOpensMeanwhileListsNoNewTransfer(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
+	s.commit(client.NewTxn().Set(bob, "100"))
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, err)
+	s.loseChain()
+	interrupted, interrupt := context.WithCancel(ctx)
+	_, err = backup.RestoreChain(interrupted, s.atStage("restoring", interrupt), dir, lost, nil)
+	expectError(t, err, "run it again")
+	options := s.atStage("reading the backup", func() {
+		_, err := backup.RestoreChain(ctx, s.options(), dir, lost, nil)
+		must(t, errors.Join(err, s.store.Transfer(ctx, gift("new", bob, ann, 1))))
+	})
+	options.Listed = func(m *backup.Mended) { t.Errorf("these are said to cross: %v", m.Crossings) }
+	_, err = backup.RestoreChain(ctx, options, dir, lost, nil)
+	expectError(t, err, "not lost any more", "nothing was changed")
+}
+
+// B4. The chain that is down may have paid a payee, whose sale the restored chain would then be free to refuse.
 //
 //ci:long
-func TestAChainThatOpensMeanwhileListsNoNewTransfer(t *testing.T) {
-	for _, second := range []bool{false, true} {
-		t.Run(fmt.Sprint("second=", second), func(t *testing.T) {
-			ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{})
-			ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
-			s.commit(client.NewTxn().Set(bob, "100"))
-			_, err := backup.Take(ctx, s.options(), dir)
-			must(t, err)
-			s.loseAll()
-			_, err = backup.RestoreChain(ctx, s.options(), dir, lost, nil)
-			must(t, err)
-			openAndTrade := func() {
-				mended, err := backup.RestoreChain(ctx, s.options(), dir, other, nil)
-				if must(t, err); len(mended.Opened) > 0 {
-					must(t, s.store.Transfer(ctx, gift("new", bob, ann, 1)))
-				}
-			}
-			options, extras := s.options(), 0
-			if second {
-				options.Network = watchful{options.Network, `"extra":true`, func() {
-					if extras++; extras == 2 { // That is the note of whom it waits for.
-						openAndTrade()
-					}
-				}}
-			} else {
-				interrupted, interrupt := context.WithCancel(ctx) // The feed of a chain that shows as lost is not read.
-				_, err = backup.RestoreChain(interrupted, s.atStage("restoring", interrupt), dir, other, nil)
-				expectError(t, err, "run it again")
-				options = s.atStage("reading the backup", openAndTrade)
-			}
-			options.Listed = func(m *backup.Mended) {
-				if len(m.Crossings) > 0 {
-					t.Errorf("these are said to cross: %v", m.Crossings)
-				}
-			}
-			if _, err = backup.RestoreChain(ctx, options, dir, lost, nil); second {
-				must(t, err)
-			} else {
-				expectError(t, err, "not lost any more", "nothing was changed")
-			}
-		})
+func TestNoRestoreGoesOnWithoutAChainThatIsDown(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
+	s.commit(client.NewTxn().Set(ann, "100"))
+	_, err := backup.Take(ctx, s.options(), dir)
+	must(t, errors.Join(err, s.store.Transfer(ctx, gift("sent", ann, bob, 10)), s.store.Transfer(ctx, gift("got", bob, ann, 3))))
+	s.loseOnly(lost)
+	status, err := s.Status(ctx)
+	must(t, err)
+	s.takeDown(other)
+	s.expectExit(1, "`picket node lost`; nothing was changed", "restore", dir, "--chain=0", "--partial")
+	for _, name := range status.Chain(other).Members {
+		must(t, s.Process(name).Start())
 	}
+	s.expectListedOnce(s.options(), dir, ann, bob)
 }
 
 // A sender that was paused may yet deliver a transfer that has long been settled.
@@ -333,17 +353,12 @@ func TestAChainStartsOverBesideOneThatHasTheOtherBackupToo(t *testing.T) {
 		must(t, err)
 	}
 	s.loseAll()
-	_, err := backup.RestoreChain(ctx, s.options(), monday, other, nil)
-	must(t, err)
-
+	s.interruptBoth(monday)
 	options := s.options()
+	_, err := backup.RestoreChains(ctx, options, friday, both, nil)
+	expectError(t, err, "--start-over", "nothing was changed")
 	options.StartOver = true
-	for _, id := range []view.ChainID{lost, other} {
-		mended, err := backup.RestoreChain(ctx, options, friday, id, nil)
-		if must(t, err); mended.Waits != (id == lost) {
-			t.Errorf("chain %d waits: %v", id, mended.Waits)
-		}
-	}
+	s.restoreBoth(options, friday)
 	s.expectNumber(s.on(lost, 0, "days"), 2)
 	s.expectNumber(s.on(other, 0, "days"), 2)
 }
@@ -365,16 +380,9 @@ func TestTwoInterruptedChainsBothStartOver(t *testing.T) {
 	}
 	a.stop()
 	s.loseAll()
-	for _, id := range []view.ChainID{lost, other} {
-		interrupted, interrupt := context.WithCancel(ctx)
-		_, err := backup.RestoreChain(interrupted, s.atStage("restoring", interrupt), dir, id, nil)
-		expectError(t, err, "run it again")
-	}
+	s.interruptBoth(dir)
 	must(t, os.RemoveAll(dir+"/recent"))
-	for _, id := range []view.ChainID{lost, other} {
-		_, err := backup.RestoreChain(ctx, s.options(), dir, id, nil)
-		must(t, err)
-	}
+	s.restoreBoth(s.options(), dir)
 	s.expectSaves(written)
 }
 
