@@ -59,7 +59,8 @@ import (
 //	'c' 'd'                       digest, owner(8)      never stored: its removal gives those of a delivery which leaves no copy
 //	'c' 'u'                       (empty)               never stored: its removal marks a refund that leaves no receipt
 //	                              'f'                   never stored: its removal marks transfers that are forgotten (C9)
-//	'c' 'w'                       (empty)               what a restored chain remembers until it opens (B4)
+//	'c' 'w'                       's'                   in a sealed chain, the entry(16) at which its restore started over
+//	'c' 'F'                       (empty)               that entry, after which the feed begins, once the chain is open
 //	'c' 'r'                       (empty)               how far a restore has got: a kv.Restoration
 //	'c' 'R'                       (empty)               the epoch(8) at which the chain was last restored after a loss
 //

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -77,7 +78,7 @@ func (c *cluster) startOver(ctx context.Context, s *source, id view.ChainID, nam
 	}
 }
 
-func (s *step) startOver(state kv.Reader) (kv.Batch, error) {
+func (s *step) startOver(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	at, from := &s.answer.Restoration, s.Next
 	switch {
 	case at.Backup == s.Backup:
@@ -90,6 +91,8 @@ func (s *step) startOver(state kv.Reader) (kv.Batch, error) {
 	removals, next := removeFrom(state, from)
 	if *at, s.answer.Next = (kv.Restoration{Backup: s.Backup}), next; next != nil {
 		at.Backup = s.Cut + emptying
+	} else {
+		removals = append(removals, command.NoteStartOver(turn)...)
 	}
 	return kv.RestoreStep(*at, removals), nil
 }

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
@@ -136,5 +138,39 @@ func TestARestoredHeirThatForgotItsSourceRefusesReadersFromTheStart(t *testing.T
 		if !errors.Is(err, want) {
 			t.Errorf("from %s: %v", from, err)
 		}
+	}
+}
+
+// B4. The first run's rows may be of slots that another chain has by the second, so the feed must show neither them nor their removal.
+func TestTheFeedOfARestoreThatStartedOverHasNothingOfTheFirstRun(t *testing.T) {
+	ctx, monday, friday, s := clustertest.Context(t), t.TempDir(), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+	old, added := s.on(lost, 0, "old"), s.on(lost, 0, "added")
+	s.commit(client.NewTxn().Set(old, "1"))
+	_, err := backup.Take(ctx, s.options(), monday)
+	must(t, err)
+	s.commit(client.NewTxn().Del(old).Set(added, "5"))
+	_, err = backup.Take(ctx, s.options(), friday)
+	must(t, err)
+	s.loseChain()
+
+	interrupted, interrupt := context.WithCancel(ctx)
+	options := s.options()
+	options.Network = watchful{options.Network, `"extra":true`, interrupt} // The chain has all its rows by then.
+	_, err = backup.RestoreChain(interrupted, options, monday, lost, nil)
+	expectError(t, err, "run it again")
+	s.expectOutput(nil, "restore", friday, "--chain=0", "--start-over")
+	want := map[string]string{added: "5"}
+	if fed := s.valuesInFeed(int(lost)); !maps.Equal(fed, want) {
+		t.Errorf("the feed sets %v", fed)
+	}
+
+	// A backup now says where this log's feed begins, which means nothing in another log.
+	later := s.backUp()
+	s.KillAll()
+	fresh := start(t, cluster.Config{})
+	_, err = backup.Restore(ctx, fresh.options(), later)
+	must(t, err)
+	if fed := fresh.valuesInFeed(int(lost)); !maps.Equal(fed, want) {
+		t.Errorf("in a new cluster, the feed sets %v", fed)
 	}
 }

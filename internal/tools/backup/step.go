@@ -152,7 +152,7 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 	case s.Action == actSealTag:
 		return s.sealTag(state, turn)
 	case s.Action == actStartOver:
-		return s.startOver(state)
+		return s.startOver(state, turn)
 	case s.Action == actUnseal && *at == kv.Restoration{Backup: s.Backup}:
 		*at = kv.Restoration{}
 		return kv.RestoreStep(*at, nil), nil
@@ -191,7 +191,7 @@ func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) 
 
 // parcelRow wraps a parcel for actDeliver or actDeliverFrom, which only rows may follow. It is never stored.
 func parcelRow(parcel command.Parcel) (rows kv.Batch) {
-	rows.Add(kv.Op{Kind: kv.Put, Key: sealedKey, Value: parcel.Pack()})
+	rows.Add(kv.Op{Kind: kv.Put, Key: command.SealedKey, Value: parcel.Pack()})
 	return rows
 }
 
@@ -212,9 +212,6 @@ func (s *step) recallSettled(state kv.Reader, turn kv.Turn) error {
 	s.answer.GivenUp = !forgotten && (outcome == nil || !command.IsDone(outcome))
 	return err
 }
-
-// sealedKey has what a lost chain must remember only until it opens. Earlier releases noted there whom it waited for.
-var sealedKey = []byte{kv.SpaceChain, 'w'}
 
 func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	at, rows := &s.answer.Restoration, s.rows
@@ -244,10 +241,11 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	effects := kv.RestoreStep(*at, rows)
 	if !s.Last || s.Action == actFillTag {
 		return effects, nil
-	} else if !s.AfterLoss {
+	}
+	effects = append(effects, command.Unseal(state)...)
+	if !s.AfterLoss {
 		return append(effects, kv.ForgetRestoredEpoch()...), nil
 	}
-	effects.Add(kv.Op{Kind: kv.Clear, Key: sealedKey})
 	effects = append(effects, forgetEnded(state)...)
 	effects = append(effects, kv.NoteRestoredEpoch(turn.Restart.Epoch)...)
 	return append(effects, s.refuseEarlierIDs(state, turn)...), nil
