@@ -209,6 +209,7 @@ func (s *Session) ownFeedPage(await func(context.Context, chain.Awaiter) (chain.
 		if int(feed.Chain) >= s.node.Map().Settings.ChainsAtInit() {
 			feed.Life.Born, feed.Life.Unborn = command.Birth(state)
 		}
+		feed.SkipDroppedRestore(state)
 		feed.NoteMoves(state)
 		feed.NoteUnrelated(s.node.Map())
 		if replica := s.node.Replica(feed.Chain); replica != nil {
