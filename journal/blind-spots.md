@@ -57,3 +57,7 @@ Each list was true, and a repeat paid nobody.
 **Not changed:** a blind spot cannot end after `request-retention`. That limits only UUIDv7s, and the IDs that a blind spot refuses are promised for good.
 
 **Not tried:** random moves and losses, a backup that is not of one instant, a feed that has run out, a lost move target, `trust-ids` during a move, a rollback, and the race detector.
+
+## Since
+
+A blind spot is now one range of homes, and makes no exception for a UUIDv7. [The later entry](lost-chains-together.md#no-clock-in-a-blind-spot) says why.

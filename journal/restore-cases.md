@@ -60,13 +60,13 @@ recent changes. A backup from before cuts existed is reported as `NOT OF ONE INS
 - A run whose chain opens while it is still reading fails, and lists nothing.
 - The players of `--erase` are erased before the chain opens, so no client sees them. Transfers within the chain are
   finished first. A transfer from such a player that no other chain has had is ended and listed, with nothing paid.
-  If another chain's restore opens this one first, the command fails, and names the players to erase with `TAGERASE`.
+  If another run opens the chain first, the command fails, and names the players to erase with `TAGERASE`.
 - The command settles the transfers that were pending at the restored time, however much later it runs. A refusal's
   reason may be forgotten by then. The outcome itself is lost only if all three of these hold: the archive lacks it; the other
   chain's feed and `request-retention` have run out; and the transfer began before format 8, or is among writes that either
   chain has lost before. Ending such a transfer takes `--partial` if that feed has run out, and a repeat of it gets `IDEXPIRED`.
-- If the other chain is down too, `--partial` lists a transfer whose outcome the archive lacks, and leaves it to be
-  delivered later. If that chain has forgotten it by then, it stays pending.
+- If the file that has a transfer's outcome is damaged, `--partial` lists the transfer, and leaves it to be
+  delivered later. If the other chain has forgotten it by then, it stays pending.
 - In the run that the manual's table gives, the restored chain lacked its last 0.4 s. The other 42 lost chains took 56 s, six at a time.
 
 ## The scrub

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
@@ -15,7 +16,10 @@ Start a new archive once every chain is back.
 
 func (c *restoreCommand) restoreChains(ctx context.Context) error {
 	all, err := withBackup(c, func(o backup.Options) ([]*backup.Mended, error) {
+		var printing sync.Mutex
 		o.Listed = func(m *backup.Mended) {
+			printing.Lock()
+			defer printing.Unlock()
 			fmt.Printf("The list of chain %d, in place of any earlier one:\n", m.Chain)
 			printCrossings(m)
 		}

@@ -44,7 +44,7 @@ func TestABlindSpotRefusesOnlyTheIDsThatItMayHaveLost(t *testing.T) {
 	expect("-IDEXPIRED", "c", "a", "lost", 1)
 	expect("+PENDING", "a", "b", "known", 1)
 	expect("-IDEXPIRED", "a", "b", idAt(time.Now().Add(50*time.Second)), 1) // A fast clock's ID may be older than it looks.
-	expect("-IDEXPIRED", "a", "c", "another-away", 1) // A repeat may have other steps.
+	expect("-IDEXPIRED", "a", "c", "another-away", 1)                       // A repeat may have other steps.
 	expect("+PENDING", "b", "a", "another-home", 1)
 
 	d.state.Apply(ForgetBlindSpots(d.state))

@@ -8,3 +8,4 @@ Scripts: `anvil_fast_id_refuses_other_tenant`. **Fixed.**
 - **Fix.** A delivery leaves two rows, for two ways in which W10 knows a repeat: the same steps, and the same scope.
 - **Test.** `TestTenantsThatShareATagHaveTheirOwnFastIDs` in `internal/command`.
 - **Cost.** A second hash and lookup for each delivery with a UUIDv7, and a second row if that is fast. That left [a case](tape_fast_id_other_user_pays_twice.md).
+- **Since replaced,** with its tests, and nothing is left of it. A blind spot [refuses every unknown ID](../lost-chains-together.md#no-clock-in-a-blind-spot) from its slots, so the away slot keeps no such row.

@@ -18,3 +18,4 @@ Scripts: `latch_fast_id_fee_first_pays_twice` and `latch_fast_id_takes_stock_twi
   - A repeat that names a slot which the first attempt never reached runs there, since no chain that is left knows the ID in that slot. No slot runs the ID twice.
   - If the lost home's delivery arrives after its repeat's, it is known only by the steps, the scope or a shared key. The inbox's floor (T6) nearly always stops it first.
   - A restore that posts an overtaken transfer anew hides that it was the earlier. If the later one's scope covers its keys, it is refused with `IDEXPIRED`, and refunded.
+- **Since replaced,** with its tests, and nothing is left of it. A blind spot [refuses every unknown ID](../lost-chains-together.md#no-clock-in-a-blind-spot) from its slots, so the away slot keeps no such row.

@@ -15,3 +15,4 @@ Scripts: `recover_backup_after_split_has_erased`. **Fixed.**
 - **A lead that is left.** A target that has yet to replay the erasure keeps its rows. One try with 20 MB of writes before the erasure, at `--copy-rate=1MiB`, showed no leak.
 - **Test.** `TestABackupLeavesOutOnlyTheRowsOfAnEndedMove` in `internal/command`, and `TestABackupOfASplitThatNoManagerEndsLacksAnErasedPlayer` in `test`.
 - **Cost.** A second snapshot of a source that is caught between its release and the move's end. The first is deleted at the end, with a warning if it cannot be.
+- **Since replaced.** The second snapshot has gone: [a backup now waits](../backups-amid-moves.md) for such a move to end.

@@ -9,3 +9,4 @@ Scripts: `tape_fast_id_other_user_pays_twice`. **Fixed** from format 10.
 - **Not chosen.** One row that holds the scope could apply W10 itself. But many readers of those rows expect one value under the empty field.
 - **Test.** `TestTenantsThatShareATagHaveTheirOwnFastIDs` in `internal/command`.
 - **What was left.** [A repeat under other rules whose first goods differ](latch_fast_id_fee_first_pays_twice.md) was not known. Its fix has replaced these rows.
+- **Since replaced,** with its tests, and nothing is left of it. A blind spot [refuses every unknown ID](../lost-chains-together.md#no-clock-in-a-blind-spot) from its slots, so the away slot keeps no such row.

@@ -10,3 +10,4 @@ Scripts: `tools_fast_id_pays_twice`. **Fixed** from format 10.
 - **Test.** `TestAFastIDPaysOnceThoughItsHomeHasLostIt` and `TestOnlyAFastIDCostsARow` in `internal/command`.
 - **Cost.** Not timed. Each delivery with a UUIDv7 takes two SHA-256s and two lookups among the newest IDs. One from a fast clock also writes 72 bytes.
 - **What is left.** A transfer that was delivered before `picket upgrade` has no such row. If a sale's seller was lost with the home, a repeat runs that half again, and a payee who was paid is not paid twice; the home keeps that share.
+- **Since replaced,** with its tests, and nothing is left of it. A blind spot [refuses every unknown ID](../lost-chains-together.md#no-clock-in-a-blind-spot) from its slots, so the away slot keeps no such row.

@@ -11,3 +11,5 @@ Scripts: `wharf_source_first_drops_archived_writes`. **Fixed** for merges.
   A copy that follows the refusal, and restores the target with `--partial`, keeps all three writes.
 - **Cost.** One more reading of the target's files, when both chains of a merge are lost.
 - **Left.** By reading, a split's target has no slots in the map, and so cannot be restored first. Its slots go back to the last cut, whose time the source's restore prints.
+  That is the limit of every slot that a lost chain has gained since the cut (B8), and the restore states it truly.
+  [Taking the target's recent changes](../lost-chains-together.md#left) was weighed, and not built.

@@ -19,7 +19,7 @@ var allSlots = view.Range{Last: view.SlotCount - 1}
 // miss is for an error that leaves a lost chain's list incomplete. [Options.Partial] accepts only what waiting cannot mend:
 // a chain that is down may yet tell of a transfer, or of a verdict that this one must follow.
 func (l *loss) miss(err error) error {
-	if _, isUnnamed := errors.AsType[unnamedError](err); isUnnamed {
+	if errors.Is(err, errUnnamed) {
 		return err
 	} else if errors.Is(err, errGaveUp) {
 		return fmt.Errorf("%w; run this again once that answers, or if its nodes are gone for good, declare them with `picket node lost`", err)

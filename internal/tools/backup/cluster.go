@@ -53,6 +53,7 @@ type Options struct {
 	StartOver bool
 	// Revived and Listed, if set, are told what a restore will undo before it begins, since a command that is killed
 	// at its very end cannot be asked again. The first is for a whole cluster, or Check, and the second for a lost chain or a tag.
+	// Listed may be called for several chains at once.
 	Revived func(tags []string, unlisted error)
 	Listed  func(*Mended)
 	// Progress, if set, is called from many goroutines.

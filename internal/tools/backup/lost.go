@@ -330,7 +330,7 @@ func (l *loss) noteLostToo(other view.ChainID) error {
 	case l.roster.mayLeaveOut(other):
 		return errors.New("it is lost too, and its disks may have halves of transfers that the archive lacks")
 	}
-	return unnamedError{other}
+	return l.roster.expectAll([]view.ChainID{other})
 }
 
 // isLeftOut reports whether another chain is lost, and is not restored by this command.

@@ -59,11 +59,11 @@ func restoreChains(ctx context.Context, options Options, location string, ids []
 		s.widen(c.idsEver())
 		all = append(all, newLoss(c, s, id, named))
 	}
-	if err := named.check(); err != nil {
+	if err := cmp.Or(named.check(), named.expectAll(c.lostAmong(ctx, all[0].Manifest))); err != nil {
 		return nil, unchanged(err)
 	}
-	if err := all.investigate(ctx, erase); err == errArchiveGrew {
-		return nil, err
+	if err := all.investigate(ctx, erase); errors.Is(err, errArchiveGrew) {
+		return nil, errArchiveGrew
 	} else if err != nil {
 		return nil, unchanged(err)
 	}
@@ -111,24 +111,53 @@ func (c *cluster) expectRestorable(ctx context.Context, s *source, id view.Chain
 	return nil
 }
 
+// lostAmong returns the chains with slots that are lost or sealed, but for those that a partial backup lacks.
+func (c *cluster) lostAmong(ctx context.Context, m *Manifest) []view.ChainID {
+	return slices.DeleteFunc(chainsIn(c.layout), func(id view.ChainID) bool { return m.Chains[id].Missing != "" || !c.isLostOrSealed(ctx, id) })
+}
+
 // losses are those that one command restores.
 type losses []*loss
 
+// each works on [Options.Parallel] of them at a time, and stops at the first error.
+func (all losses) each(ctx context.Context, work func(context.Context, *loss) error) error {
+	named := all[0].roster.named
+	return eachChain(ctx, named, all[0].cluster.Parallel, func(ctx context.Context, id view.ChainID) error {
+		return work(ctx, all[slices.Index(named, id)])
+	})
+}
+
 // investigate changes nothing.
 func (all losses) investigate(ctx context.Context, erase []string) error {
-	for _, l := range all {
+	c, counting := all[0].cluster, Options{}
+	if len(all) > 1 { // Their stages would overlap, so whole chains are counted.
+		counting.Progress, c.Progress = c.Progress, nil
+		defer func() { c.Progress = counting.Progress }()
+	}
+	counting.report(Progress{Stage: "listing transfers", Total: int64(len(all))})
+	err := all.each(ctx, func(ctx context.Context, l *loss) error {
 		err := l.investigate(ctx, erase)
-		if cuts, uncounted := l.source.storage.countCuts(ctx); cuts > l.source.cuts && uncounted == nil {
+		counting.report(Progress{Stage: "listing transfers", Done: 1, Total: int64(len(all))})
+		cuts, uncounted := l.source.storage.countCuts(ctx)
+		if cuts > l.source.cuts && uncounted == nil {
 			return errArchiveGrew
-		} else if err = cmp.Or(err, uncounted); err != nil {
-			return err
 		}
+		return cmp.Or(err, uncounted)
+	})
+	if err != nil {
+		return err
 	}
 	for _, l := range all {
 		if slices.ContainsFunc(all, l.misreads) {
 			return errArchiveGrew
 		} else if err := l.expectClosed(ctx); err != nil {
 			return err
+		}
+	}
+	// Such a chain loses halves that the other lists take to stand. That has needed Options.Partial, and frees no ID.
+	if i := slices.IndexFunc(all, func(l *loss) bool { return l.gathered != nil }); i >= 0 {
+		for _, l := range all {
+			l.Unlisted = cmp.Or(l.Unlisted, all[i].Unlisted)
 		}
 	}
 	return nil
@@ -145,33 +174,31 @@ func (l *loss) misreads(other *loss) bool {
 
 // restore may be interrupted anywhere, and run again.
 func (all losses) restore(ctx context.Context) error {
-	fillings, fillers, total := map[view.ChainID]filling{}, map[view.ChainID]*filler{}, int64(0)
+	fillers, total := map[view.ChainID]*filler{}, int64(0)
 	for _, l := range all {
-		if err := l.sealChain(ctx); err != nil {
+		r := request{Chain: l.chain, Backup: l.seal(), AfterLoss: true, Served: new(l.reach())}
+		fillers[l.chain] = &filler{head: headLink{cluster: l.cluster}, r: r}
+		defer fillers[l.chain].head.close()
+		total += l.filling().total
+	}
+	err := all.each(ctx, func(ctx context.Context, l *loss) error { return l.sealChain(ctx) })
+	if err != nil {
+		return err
+	}
+	err = all.each(ctx, func(ctx context.Context, l *loss) error {
+		with := l.filling()
+		with.total = total
+		return fillers[l.chain].load(ctx, with)
+	})
+	if err != nil {
+		return err
+	}
+	for _, l := range all { // Two may have halves for one chain, whose filler takes one request at a time.
+		if err := l.rerunElsewhere(ctx, fillers); err != nil {
 			return fmt.Errorf("chain %d: %w", l.chain, err)
 		}
-		r := request{Chain: l.chain, Backup: l.seal(), AfterLoss: true, Served: new(l.reach())}
-		fillings[l.chain], fillers[l.chain] = l.filling(), &filler{head: headLink{cluster: l.cluster}, r: r}
-		defer fillers[l.chain].head.close()
-		total += fillings[l.chain].total
 	}
-	stages := []func(*loss) error{
-		func(l *loss) error {
-			with := fillings[l.chain]
-			with.total = total
-			return fillers[l.chain].load(ctx, with)
-		},
-		func(l *loss) error { return l.rerunElsewhere(ctx, fillers) },
-		func(l *loss) error { return fillers[l.chain].open(ctx) },
-	}
-	for _, stage := range stages {
-		for _, l := range all {
-			if err := stage(l); err != nil {
-				return fmt.Errorf("chain %d: %w", l.chain, err)
-			}
-		}
-	}
-	return nil
+	return all.each(ctx, func(ctx context.Context, l *loss) error { return fillers[l.chain].open(ctx) })
 }
 
 // sealChain starts the chain again with no rows but those of an earlier run from the same files.

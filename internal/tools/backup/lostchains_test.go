@@ -121,7 +121,7 @@ func TestNoChainIsRestoredPastWhatAnotherHasReadOfIt(t *testing.T) {
 
 	grow, options := sync.OnceValue(func() error { return os.CopyFS(shorter+"/recent", os.DirFS(dir+"/recent")) }), s.options()
 	options.Progress = func(p backup.Progress) {
-		if p.Stage == "listing transfers" && grow() != nil {
+		if p.Stage == "listing transfers" && p.Done > 0 && grow() != nil {
 			t.Error(grow())
 		}
 	}

@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
@@ -37,10 +39,15 @@ func (r roster) mayLeaveOut(id view.ChainID) bool {
 	return !slices.Contains(chainsIn(r.layout), id) || slices.ContainsFunc(r.moves, isPartner)
 }
 
-// unnamedError is for a lost chain that must be named. No flag gets past it.
-type unnamedError struct{ chain view.ChainID }
-
-func (e unnamedError) Error() string {
-	return fmt.Sprintf("it is lost too, and its disks may have halves of transfers that the archive lacks; "+
-		"either bring those disks back, or add %d to --chain, so that all lost chains are restored together", e.chain)
+// expectAll takes chains that are lost, and returns errUnnamed unless each is named or may be left out.
+func (r roster) expectAll(lost []view.ChainID) error {
+	unnamed := slices.DeleteFunc(slices.Clone(lost), func(id view.ChainID) bool { return r.has(id) || r.mayLeaveOut(id) })
+	if len(unnamed) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w; either bring their disks back, or add %s to --chain, so that all lost chains are restored together",
+		errUnnamed, strings.ReplaceAll(strings.Trim(fmt.Sprint(unnamed), "[]"), " ", ","))
 }
+
+// No flag gets past errUnnamed.
+var errUnnamed = errors.New("other chains are lost too, and their disks may have halves of transfers that the archive lacks")

@@ -29,10 +29,7 @@ func TestEveryLossHasACommandThatLeavesOutNoChainWhichItCouldRestore(t *testing.
 				continue
 			}
 			r := roster{chainsOf(named), layout, moves}
-			accepts := r.check() == nil
-			for _, id := range chainsOf(lost &^ named) {
-				accepts = accepts && r.mayLeaveOut(id)
-			}
+			accepts := r.check() == nil && r.expectAll(chainsOf(lost)) == nil
 			want := named == lost&withSlots
 			if lost&merging == merging {
 				want = named|merging == lost&withSlots && named&merging != 0 && named&merging != merging
