@@ -79,4 +79,13 @@ Delete the logs' path in the release after, when no cluster and no usable backup
 
 ## Net lines
 
-NETLINES
+Without tests, and before the node's side moved to a package of its own:
+
+| Package | Added | Deleted |
+|---|--:|--:|
+| `command` | 89 | 172 |
+| `tools/backup` | 609 | 474 |
+| `cmd/picket` | 72 | 64 |
+
+That includes [the wait for moves](backups-amid-moves.md) and [the feed's start](bugs/thorn_started_over_feed_deletes_live_keys.md). So `backup` has grown by 135 lines, where the plan was to lose 1,200.
+Its inference from logs is all still there.
