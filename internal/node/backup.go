@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/node/operator"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/store"
-	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 // maxOperators bounds the connections of backup, restore and verify, each of which may hold a snapshot open.
@@ -20,12 +20,12 @@ func (n *node) serveOperator(c *cluster, conn net.Conn) error {
 	if err != nil {
 		return err
 	}
-	caller := backup.Caller{Knows: knows, Settings: func() view.Settings { return n.Map().Settings }}
+	caller := operator.Caller{Knows: knows, Settings: func() view.Settings { return n.Map().Settings }}
 	defer n.operators.Add(-1)
 	if n.operators.Add(1) > maxOperators {
 		return errors.New("too many backups, restores and verifications at once")
 	}
-	return backup.Serve(n.ctx, conn, caller, n.store, n.backups, n.Logger, n.session.Managers(), &n.clock, n.server.Functions(), func(id view.ChainID) backup.Replica {
+	return operator.Serve(n.ctx, conn, caller, n.store, n.backups, n.Logger, n.session.Managers(), &n.clock, n.server.Functions(), func(id view.ChainID) operator.Replica {
 		if r := c.replica(id); r != nil {
 			return r
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
 	"github.com/tallow-arcade/picket/internal/net/transport"
-	"github.com/tallow-arcade/picket/internal/tools/backup"
+	"github.com/tallow-arcade/picket/internal/node/operator"
 )
 
 // Clients are served as soon as the node has joined. One that found no views would be told that there are no keys.
@@ -42,7 +42,7 @@ func TestAScrubAsksTheManagersThatReplacedOthers(t *testing.T) {
 	t.Cleanup(first.Close)
 
 	n := &node{Options: Options{Managers: []string{first.Listener.Addr().String()}, Network: transport.TCP{}, Logger: slog.New(slog.DiscardHandler)},
-		scrubs: scrubs{failed: map[view.ChainID]backup.Comparison{}}}
+		scrubs: scrubs{failed: map[view.ChainID]operator.Comparison{}}}
 	n.session = control.NewSession(control.SessionOptions{Managers: n.Managers, Network: n.Network, Logger: n.Logger,
 		Report: func() view.NodeReport { return view.NodeReport{} }})
 	go n.session.Run(t.Context())
@@ -59,9 +59,9 @@ func TestAScrubAsksTheManagersThatReplacedOthers(t *testing.T) {
 
 func TestADifferenceOutlastsARestart(t *testing.T) {
 	options := Options{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), ScrubEvery: time.Hour}
-	found := backup.Comparison{Chain: 1, Seq: 7, Groups: [][]string{{"n1"}, {"n2"}}}
-	(&node{Options: options}).saveDifferences(nil, map[view.ChainID]backup.Comparison{1: found})
-	restarted := &node{Options: options, scrubs: scrubs{failed: map[view.ChainID]backup.Comparison{}}}
+	found := operator.Comparison{Chain: 1, Seq: 7, Groups: [][]string{{"n1"}, {"n2"}}}
+	(&node{Options: options}).saveDifferences(nil, map[view.ChainID]operator.Comparison{1: found})
+	restarted := &node{Options: options, scrubs: scrubs{failed: map[view.ChainID]operator.Comparison{}}}
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	restarted.scrubInTurn(ended, 2)

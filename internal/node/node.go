@@ -20,6 +20,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/net/monitor"
 	"github.com/tallow-arcade/picket/internal/net/transport"
 	"github.com/tallow-arcade/picket/internal/node/courier"
+	"github.com/tallow-arcade/picket/internal/node/operator"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/protocol/duty"
 	"github.com/tallow-arcade/picket/internal/protocol/timeofday"
@@ -32,7 +33,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/sys/footprint"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
-	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 // Options configure a node.
@@ -130,7 +130,7 @@ type node struct {
 func Run(ctx context.Context, options Options) error {
 	n := &node{
 		Options:           options,
-		scrubs:            scrubs{failed: map[view.ChainID]backup.Comparison{}},
+		scrubs:            scrubs{failed: map[view.ChainID]operator.Comparison{}},
 		changed:           wait.NewSignal(),
 		pairNews:          wait.NewSignal(),
 		movesChanged:      wait.NewSignal(),

@@ -17,10 +17,10 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/monitor"
+	"github.com/tallow-arcade/picket/internal/node/operator"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
-	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
 // The chains take turns to be scrubbed, and a chain's head has its members compared when its turn begins.
@@ -32,7 +32,7 @@ type scrubs struct {
 
 	mu sync.Mutex
 	// failed are tried again at every turn, until they pass.
-	failed map[view.ChainID]backup.Comparison
+	failed map[view.ChainID]operator.Comparison
 }
 
 // scrubInTurn runs until ctx ends.
@@ -67,7 +67,7 @@ func (n *node) scrubAmong(ctx context.Context, chains int) {
 }
 
 func (n *node) scrub(ctx context.Context, id view.ChainID) {
-	found := backup.Scrub(ctx, backup.Options{Managers: n.session.Managers(), Cluster: n.Map().Settings.Cluster, Network: n.Network}, id)
+	found := n.compareReplicas(ctx, id)
 	if ctx.Err() != nil {
 		return
 	}
@@ -93,13 +93,13 @@ func (n *node) scrub(ctx context.Context, id view.ChainID) {
 const differencesFile = "differences.json"
 
 // groups returns the comparisons that found replicas to differ. The caller holds mu.
-func (s *scrubs) groups() map[view.ChainID]backup.Comparison {
+func (s *scrubs) groups() map[view.ChainID]operator.Comparison {
 	differ := maps.Clone(s.failed)
-	maps.DeleteFunc(differ, func(_ view.ChainID, c backup.Comparison) bool { return c.Err != nil })
+	maps.DeleteFunc(differ, func(_ view.ChainID, c operator.Comparison) bool { return c.Err != nil })
 	return differ
 }
 
-func (n *node) saveDifferences(before, after map[view.ChainID]backup.Comparison) {
+func (n *node) saveDifferences(before, after map[view.ChainID]operator.Comparison) {
 	if reflect.DeepEqual(before, after) {
 		return
 	}
@@ -109,7 +109,7 @@ func (n *node) saveDifferences(before, after map[view.ChainID]backup.Comparison)
 }
 
 func (n *node) loadDifferences(chains int) {
-	var stored map[view.ChainID]backup.Comparison
+	var stored map[view.ChainID]operator.Comparison
 	if text, err := os.ReadFile(filepath.Join(n.Dir, differencesFile)); err != nil || json.Unmarshal(text, &stored) != nil {
 		return
 	}
@@ -122,7 +122,7 @@ func (n *node) loadDifferences(chains int) {
 	}
 }
 
-func (s *scrubs) failures() (all []backup.Comparison) {
+func (s *scrubs) failures() (all []operator.Comparison) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(s.failed)) {
@@ -162,7 +162,7 @@ func (n *node) differences() (problems []string) {
 func (n *node) measureScrubs(m monitor.Metrics) {
 	const help = "Chains whose last scrub by this node did not pass."
 	s := &n.scrubs
-	unfinished := slices.DeleteFunc(s.failures(), func(c backup.Comparison) bool { return c.Err == nil })
+	unfinished := slices.DeleteFunc(s.failures(), func(c operator.Comparison) bool { return c.Err == nil })
 	m.Counter("scrubs_total", "Chains whose replicas this node has compared.", s.compared.Load())
 	m.Gauge("scrubs_failing", help, float64(len(n.differences())), "reason", "differ")
 	m.Gauge("scrubs_failing", help, float64(len(unfinished)), "reason", "unfinished")

@@ -2,19 +2,11 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/tallow-arcade/picket/internal/protocol/timeofday"
-	"github.com/tallow-arcade/picket/internal/sys/leaseclock"
 )
-
-// actAcceptTime gives a node the operator's word for the time of day, as the one of its Clocks (E1). It names no chain.
-const actAcceptTime action = "accept-time"
 
 // acceptsAtOnce lets a large cluster accept a time within moments.
 const acceptsAtOnce = 64
@@ -48,14 +40,4 @@ func AcceptTime(ctx context.Context, options Options, now func() time.Time) (acc
 	}
 	group.Wait()
 	return accepted, failures, ctx.Err()
-}
-
-func acceptTime(clock *timeofday.Clock, r request) error {
-	if len(r.Clocks) != 1 {
-		return errors.New("the request names no time")
-	}
-	if !clock.Accept(r.Clocks[0].Sub(time.Unix(0, 0))) {
-		return final(fmt.Errorf("its clocks show %s", clock.Read().Shown(leaseclock.Now()).UTC().Format(time.RFC3339)))
-	}
-	return nil
 }

@@ -21,8 +21,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/net/control"
 	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/net/transport"
+	"github.com/tallow-arcade/picket/internal/node/operator"
 	"github.com/tallow-arcade/picket/internal/store/snapshot"
-	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // Options say how to reach a cluster, and how hard to work it.
@@ -73,31 +73,16 @@ func (o Options) report(p Progress) {
 	}
 }
 
-// A chain is tried for about half a minute, which outlasts any failover.
-const (
-	maxAttempts = 40
-	firstPause  = 10 * time.Millisecond
-	maxPause    = time.Second
-)
-
-// errGaveUp marks a chain that could not be reached, as opposed to a failure on the command's own side.
-var errGaveUp = errors.New("gave up")
-
-var errNoMembers = errors.New("it has no members")
-
-var errGone = &refusal{Why: "it has been merged into another chain, and its feed has run out", Final: true}
-
 // cluster is a command's handle on a running cluster.
 type cluster struct {
 	Options
 	// settings and layout are as of when it connected.
-	settings  view.Settings
-	layout    view.Layout
-	admin     atomic.Pointer[control.Client]
-	mesh      *peer.Mesh
-	status    atomic.Pointer[control.Status]
-	rate      *rate.Limiter
-	scrubbing bool
+	settings view.Settings
+	layout   view.Layout
+	admin    atomic.Pointer[control.Client]
+	mesh     *peer.Mesh
+	status   atomic.Pointer[control.Status]
+	rate     *rate.Limiter
 	// lasting is for an archive, all of whose managers may be replaced between two looks at the status.
 	lasting bool
 }
@@ -225,19 +210,7 @@ func (c *cluster) retry(ctx context.Context, id view.ChainID, try func(members [
 
 // persist calls try until it succeeds or fails for good.
 func (c *cluster) persist(ctx context.Context, try func(attempt int) error) error {
-	for attempt, pause := 0, firstPause; ; attempt, pause = attempt+1, min(2*pause, maxPause) {
-		err := try(attempt)
-		if err == nil || isFinal(err) || errors.Is(err, errGaveUp) {
-			return err
-		}
-		if attempt == maxAttempts {
-			return fmt.Errorf("%w; %w after %d attempts; see `picket status`", err, errGaveUp, maxAttempts)
-		}
-		if !wait.Sleep(ctx, pause) {
-			return ctx.Err()
-		}
-		c.refresh(ctx)
-	}
+	return operator.Persist(ctx, try, func() { c.refresh(ctx) })
 }
 
 // refresh asks for the chains' members. Without the managers, those that were last known are the best guess.
@@ -376,27 +349,7 @@ func (h *headLink) close() {
 	}
 }
 
-func (l link) call(r request, rows []byte) (reply, error) {
-	r.Size = uint32(len(rows))
-	l.SetWriteDeadline(time.Now().Add(nodeSilence))
-	if err := peer.WriteJSON(l, r); err != nil {
-		return reply{}, err
-	}
-	if _, err := l.Write(rows); err != nil {
-		return reply{}, err
-	}
-	for {
-		var answer reply
-		switch err := peer.ReadJSON(l, &answer); {
-		case err != nil:
-			return answer, err
-		case answer.Refusal != nil:
-			return answer, answer.Refusal
-		case !answer.Working:
-			return answer, nil
-		}
-	}
-}
+func (l link) call(r request, rows []byte) (reply, error) { return operator.Call(l, r, rows) }
 
 // stream returns what follows a reply.
-func (l link) stream() io.Reader { return impatient{l, nodeSilence} }
+func (l link) stream() io.Reader { return operator.Stream(l) }

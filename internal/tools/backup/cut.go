@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,21 +12,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
-	"github.com/tallow-arcade/picket/internal/net/peer"
-	"github.com/tallow-arcade/picket/internal/protocol/chain"
-	"github.com/tallow-arcade/picket/internal/protocol/timeofday"
 )
 
 // A cut is found in two rounds (B1): every head holds its log, and once all do, each lets go again.
 // If no log has grown in between, there was an instant at which they all ended just there.
 // No clock has a part in that. A timer only keeps a slow node, or a dead command, from holding up the others.
 
-const (
-	// DefaultHold is far more than the two round trips that a cut needs in one region.
-	DefaultHold = 50 * time.Millisecond
-	// maxHold is well below the time after which a held write would fail.
-	maxHold = 500 * time.Millisecond
-)
+// DefaultHold is far more than the two round trips that a cut needs in one region.
+const DefaultHold = 50 * time.Millisecond
 
 var errCutTooSlow = errors.New("some head was too slow for a cut across all chains; if that is the network, raise --hold")
 
@@ -100,43 +92,4 @@ func (b *barrier) pass(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// logEnds calls a method on each of a node's heads, even after one has failed.
-func logEnds(ids []view.ChainID, replicaOf func(view.ChainID) Replica, method func(Replica) (view.Position, error)) (answer reply, failure error) {
-	for _, id := range ids {
-		end, err := view.Position{}, chain.ErrElsewhere
-		if head := replicaOf(id); head != nil {
-			end, err = method(head)
-		}
-		if answer.Positions = append(answer.Positions, end); err != nil {
-			failure = fmt.Errorf("chain %d: %w", id, err)
-		}
-	}
-	return answer, failure
-}
-
-// hold answers actHold, and the actRelease that follows it.
-func hold(conn net.Conn, r request, clock *timeofday.Clock, replicaOf func(view.ChainID) Replica) error {
-	var timers []*time.Timer
-	until := time.Now().Add(min(r.Hold, maxHold))
-	held, refused := logEnds(r.Chains, replicaOf, func(head Replica) (view.Position, error) {
-		end, err := head.HoldLog()
-		// Each has a timer of its own, so that a replica whose lock is busy keeps no other from going on.
-		timers = append(timers, time.AfterFunc(time.Until(until), func() { head.ReleaseLog() }))
-		return end, err
-	})
-	err := respond(conn, held, refused)
-	if err == nil && refused == nil {
-		err = peer.ReadJSON(conn, new(request))
-	}
-	released, lost := logEnds(r.Chains, replicaOf, Replica.ReleaseLog)
-	for _, timer := range timers {
-		timer.Stop()
-	}
-	if err != nil || refused != nil {
-		return err
-	}
-	released.Time = rangeOf(clock)
-	return respond(conn, released, lost)
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,8 +15,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/node/operator"
 	"github.com/tallow-arcade/picket/internal/protocol/plan"
-	"github.com/tallow-arcade/picket/internal/store/snapshot"
 )
 
 func (c *cluster) isLost(id view.ChainID) bool { return c.chain(id).Lost }
@@ -58,23 +57,6 @@ func (l *loss) expectClosed(ctx context.Context) error {
 		return fmt.Errorf("chain %d is not lost any more, and serves, so these may NOT be erased: %s; erase them now with TAGERASE", l.chain, strings.Join(l.Erased, " "))
 	}
 	return fmt.Errorf("chain %d is not lost any more: either its disks have come back, or another run has opened it and the earlier list of transfers stands", l.chain)
-}
-
-// seeded is where a restored chain's log begins.
-var seeded = view.Position{Seq: 1}
-
-// seed gives a node's empty replica a state that is sealed, and has nothing else. The manager then recovers
-// the chain from that as from any disk (C3). It is older than every real one, so it can never win against one.
-func seed(replica Replica, r request) error {
-	var stream bytes.Buffer
-	out, err := snapshot.NewWriter(&stream, snapshot.Header{Chain: r.Chain, Position: seeded})
-	if err == nil {
-		err = errors.Join(out.Chunk(kv.RestoreStep(kv.Restoration{Backup: r.Backup}, nil)), out.Finish())
-	}
-	if err != nil {
-		return err
-	}
-	return replica.Seed(&stream)
 }
 
 // loss is what the archive and the other chains know of a lost one.
@@ -366,7 +348,7 @@ func (c *cluster) isLostOrSealed(ctx context.Context, id view.ChainID) bool {
 	}
 	answer, _ := c.ask(ctx, chain.Members[0], request{Action: actInspect, Chain: id, Backup: noBackup})
 	at := answer.Restoration
-	return at.UnderWay() && isLossOf(anyLoss.FindString(at.Backup), at.Backup)
+	return at.UnderWay() && operator.IsLossOf(anyLoss.FindString(at.Backup), at.Backup)
 }
 
 func (l *loss) isFromThisArchive(other view.ChainID, at kv.Restoration) bool {
@@ -703,4 +685,16 @@ func (l *loss) complete(ctx context.Context, f *filler) error {
 	}
 	l.hasErased = true
 	return nil
+}
+
+// endedEarlier returns, in order, the transfers that earlier runs from the same files have ended with no outcome.
+func (l *loss) endedEarlier(ctx context.Context) ([]command.Serial, error) {
+	if l.cluster.isLost(l.chain) {
+		return nil, nil
+	}
+	answer, err := l.cluster.askHead(ctx, request{Action: actInspect, Chain: l.chain, Backup: l.seal()}, nil)
+	if isFinal(err) { // It is sealed for other files, and will start over.
+		return nil, nil
+	}
+	return answer.Ended, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/node/operator"
 )
 
 // A sale whose payee has been paid is done, and its home settles it so. If another lost chain lacks the away half,
@@ -87,7 +88,7 @@ func (l *loss) rerunElsewhere(ctx context.Context, sealed map[view.ChainID]*fill
 	for _, number := range slices.Sorted(maps.Keys(l.sales.elsewhere)) {
 		parcel := l.sales.elsewhere[number]
 		r := request{Action: actDeliverFrom, Origin: l.chain, Transfer: number, Label: parcel.Label()}
-		answer, err := sealed[l.now.ChainOf(parcel.Away())].step(ctx, r, parcelRow(parcel))
+		answer, err := sealed[l.now.ChainOf(parcel.Away())].step(ctx, r, operator.ParcelRow(parcel))
 		if err != nil {
 			return err
 		} else if answer.Outcome != nil && !command.IsDone(answer.Outcome) {

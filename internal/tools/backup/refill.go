@@ -10,6 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/node/operator"
 )
 
 // A restored chain's feed shows what the restore applies. So a lost chain gets only the rows of its own slots, and none of the steps of its old moves.
@@ -51,7 +52,7 @@ func (l *loss) filling() filling {
 func (l *loss) ownChunks(ctx context.Context, id view.ChainID, use func(chunk) error) error {
 	born := unordered
 	if t := l.excerpt.Tenure; t.Move.To == id && t.Move.Slots == t.Slots && t.Freeze.Seq > 0 { // Its last move brought all its slots.
-		born = seeded
+		born = operator.Seeded
 		if err := use(chunk{action: actFill, effects: command.HandOverNote(t.Move.From, t.Freeze.Seq)}); err != nil {
 			return err
 		}
@@ -82,7 +83,7 @@ func (l *loss) keepErasures(ctx context.Context, f *filler) error {
 
 // unordered is in no log. It begins the feed of a chain that a split made, if that no longer knows where its keys' older changes are.
 // A reader from the start then gets BADCURSOR, where it would get those changes after the restored rows.
-var unordered = view.Position{Seq: seeded.Seq + 1}
+var unordered = view.Position{Seq: operator.Seeded.Seq + 1}
 
 // reborn has each tenure among the rows begin the chain's feed at born, and not at a position of the lost log.
 func reborn(rows kv.Batch, born view.Position) (edited kv.Batch) {

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,15 +12,13 @@ import (
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/node/operator"
 )
 
 // The operator puts right each transfer that the restore of a tag lists. If the tag's chain is then lost, its record of
 // that restore goes with it, and the chain's restore would list the same transfers as new. So before a tag is restored,
 // each listed transfer is reported to the chain of its other half, in whose feed the restore of a lost chain looks (B3).
 // If that is the tag's own chain, both slots get a listing, which a split takes along (B9).
-
-// reportedKey is never stored. Each removal of a field has one report.
-var reportedKey = []byte{kv.SpaceChain, 'y'}
 
 type report struct {
 	Home   view.ChainID   `json:"home"`
@@ -37,7 +34,7 @@ func (h *tagHistory) report(ctx context.Context, c *cluster) error {
 			h.within = append(h.within, other)
 		} else if int(id) < len(reports) {
 			line, _ := json.Marshal(report{other.name.home, other.name.number})
-			reports[id].Add(kv.Op{Kind: kv.Delete, Key: reportedKey, Field: line})
+			reports[id].Add(kv.Op{Kind: kv.Delete, Key: operator.ReportedKey, Field: line})
 		}
 	}
 	h.reported = len(h.others)
@@ -96,21 +93,6 @@ func (c *cluster) sendReports(ctx context.Context, id view.ChainID, reports kv.B
 	return err
 }
 
-func isReport(op kv.Op) bool { return op.Kind == kv.Delete && bytes.Equal(op.Key, reportedKey) }
-
-// areReports checks bytes from outside this process.
-func areReports(rows kv.Batch) bool {
-	if !rows.Valid() {
-		return false
-	}
-	for op := range rows.Ops() {
-		if !isReport(op) {
-			return false
-		}
-	}
-	return true
-}
-
 // noteReports takes an entry of another chain than the lost one. A report may come before its transfer is listed.
 func (l *loss) noteReports(effects kv.Batch) {
 	for listing := range command.ListingsIn(effects) {
@@ -121,7 +103,7 @@ func (l *loss) noteReports(effects kv.Batch) {
 	}
 	for op := range effects.Ops() {
 		var r report
-		if !isReport(op) || json.Unmarshal(op.Field, &r) != nil {
+		if !operator.IsReport(op) || json.Unmarshal(op.Field, &r) != nil {
 			return
 		}
 		l.mu.Lock()

@@ -10,6 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/node/operator"
 )
 
 // sales keeps whole the transfers with further payees whose home is in the lost chain (B11).
@@ -127,7 +128,7 @@ func (l *loss) rerunAwayHalves(ctx context.Context, f *filler) error {
 		if r.Action == actSettle {
 			body = l.outcomes[r.Transfer]
 		} else {
-			r.Label, body = l.sales.rerun[r.Transfer].Label(), parcelRow(l.sales.rerun[r.Transfer])
+			r.Label, body = l.sales.rerun[r.Transfer].Label(), operator.ParcelRow(l.sales.rerun[r.Transfer])
 		}
 		answer, err := f.step(ctx, r, body)
 		if err != nil {

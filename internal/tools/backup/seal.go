@@ -15,7 +15,7 @@ import (
 
 // A whole cluster is sealed under a name that has all which decides its chunks, since a later call carries on by their count:
 // the backup's ID, the number of its cut, by which that is found in an archive that has grown, and the layout that is filled.
-const atCut, intoLayout = " at cut ", " into layout "
+const intoLayout = " into layout "
 
 func sealName(s *source, layout view.Layout) string {
 	return fmt.Sprint(s.ID(), atCut, s.cuts, intoLayout, layoutMark(layout))

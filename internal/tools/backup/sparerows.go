@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
 )
@@ -90,12 +89,4 @@ func hasSpareRows(id view.ChainID, t view.Tenure) bool {
 		return t.Stage != view.Idle && t.Stage != view.Acquired
 	}
 	return t.Stage == view.Released
-}
-
-// storedTenure returns the zero Tenure for a chain that has had no part in any move.
-func storedTenure(replica Replica) (*view.Tenure, error) {
-	state := replica.Disk().Read()
-	defer state.Close()
-	t, _ := kv.TenureOf(state)
-	return &t, state.Err()
 }

@@ -3,24 +3,7 @@ package backup
 import (
 	"slices"
 	"time"
-
-	"github.com/tallow-arcade/picket/internal/protocol/timeofday"
-	"github.com/tallow-arcade/picket/internal/sys/leaseclock"
 )
-
-// timeRange is what a node knows of the time of day. It is wide while the clocks disagree, and zero if the node trusts none.
-type timeRange struct {
-	Earliest time.Time `json:"earliest"`
-	Latest   time.Time `json:"latest"`
-}
-
-func rangeOf(clock *timeofday.Clock) timeRange {
-	latest, doubt := clock.Read().At(leaseclock.Now())
-	if doubt.Span >= latest {
-		return timeRange{}
-	}
-	return timeRange{(latest - doubt.Span).Time(), latest.Time()}
-}
 
 // stampMargin covers the time that a cut takes, and the error of clocks that are kept right.
 const stampMargin = time.Second

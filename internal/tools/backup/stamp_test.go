@@ -5,9 +5,11 @@ import (
 	"time"
 )
 
+func exactly(at time.Time) timeRange { return timeRange{Earliest: at, Latest: at} }
+
 func TestACutHasTheClustersTimeIfTheCommandsIsWrong(t *testing.T) {
 	now := time.Now().Truncate(time.Millisecond)
-	right, ahead := timeRange{now, now}, timeRange{now.Add(time.Minute), now.Add(time.Minute)}
+	right, ahead := exactly(now), exactly(now.Add(time.Minute))
 	for name, c := range map[string]struct {
 		own, want time.Duration
 		heads     []timeRange
@@ -25,7 +27,7 @@ func TestACutHasTheClustersTimeIfTheCommandsIsWrong(t *testing.T) {
 
 func TestACutIsNamedByTheCommandsClock(t *testing.T) {
 	now := time.Now().Truncate(time.Millisecond)
-	if s := newStamp(now.Add(time.Hour), []timeRange{{now, now}}); s.at.Sub(now) != time.Hour+time.Millisecond || s.skew != -time.Hour {
+	if s := newStamp(now.Add(time.Hour), []timeRange{exactly(now)}); s.at.Sub(now) != time.Hour+time.Millisecond || s.skew != -time.Hour {
 		t.Errorf("a command that is an hour ahead of %v stamps %v, with a skew of %v", now, s.at, s.skew)
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -157,16 +155,4 @@ func TestACheckReadsTheFilesOfEarlierCuts(t *testing.T) {
 	}
 	_, err = Check(ctx, Options{To: time.UnixMilli(3000)}, dir)
 	clustertest.Must(t, err)
-}
-
-func TestARequestIsAuditedUnlessItIsExcused(t *testing.T) {
-	conn, _ := net.Pipe()
-	defer conn.Close()
-	for act, want := range map[action]bool{actTrustIDs: true, "yet-to-come": true, actPurge: true, actFill: false} {
-		var log strings.Builder
-		audit(slog.New(slog.NewTextHandler(&log, nil)), conn, request{Action: act})
-		if strings.Contains(log.String(), "action="+string(act)) != want {
-			t.Errorf("%s logs %q", act, log.String())
-		}
-	}
 }

@@ -1,4 +1,4 @@
-package backup
+package operator
 
 import (
 	"errors"
@@ -17,17 +17,17 @@ type Caller struct {
 	Settings func() view.Settings
 }
 
-var errRestoreTooOld = final(errors.New("this command's release does not know the cluster's format; run the restore with the release that the nodes run"))
+var errRestoreTooOld = Final(errors.New("this command's release does not know the cluster's format; run the restore with the release that the nodes run"))
 
 // admit refuses a request that the caller could misread the answer to.
 // A backup only copies a chain's rows, but a restore draws conclusions from them.
-func (c Caller) admit(act action) error {
+func (c Caller) admit(act Action) error {
 	if c.Knows < c.Settings().RequiredFormat && act.restores() {
 		return errRestoreTooOld
 	}
 	return nil
 }
 
-func (a action) restores() bool {
-	return a == actSeed || a == actStageTag || a == actStandBy || slices.Contains(steps, a) && a != actTrustIDs
+func (a Action) restores() bool {
+	return a == ActSeed || a == ActStageTag || a == ActStandBy || slices.Contains(steps, a) && a != ActTrustIDs
 }

@@ -1,10 +1,11 @@
-package backup
+package operator
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -16,16 +17,16 @@ import (
 // step is a request that a head runs as a chain.Write. One that was taken
 // before changes nothing, so the command may repeat any that is in doubt.
 type step struct {
-	request
+	Request
 	rows kv.Batch
 
-	answer  reply
+	answer  Reply
 	refused error
 	done    chan error
 }
 
-var steps = []action{actInspect, actSeal, actUnseal, actStartOver, actFill, actInstall, actRestoreTag, actSealTag, actFillTag, actCheckTag,
-	actReport, actKeepListings, actRecall, actDeliver, actDeliverFrom, actSettle, actErase, actTrustIDs}
+var steps = []Action{ActInspect, ActSeal, ActUnseal, ActStartOver, ActFill, ActInstall, ActRestoreTag, ActSealTag, ActFillTag, ActCheckTag,
+	ActReport, ActKeepListings, ActRecall, ActDeliver, ActDeliverFrom, ActSettle, ActErase, ActTrustIDs}
 
 var errNearlyFull = errors.New("nearly full")
 
@@ -33,12 +34,12 @@ var errNearlyFull = errors.New("nearly full")
 // it has, no client can delete anything to make room, so it may use half of the reserve.
 func (s *step) lacksRoom(sealed bool, turn kv.Turn) bool {
 	switch s.Action {
-	case actFill, actInstall, actRestoreTag:
+	case ActFill, ActInstall, ActRestoreTag:
 		return turn.FullMember != ""
-	case actSealTag:
+	case ActSealTag:
 		return turn.FullMember != "" && !sealed
 	}
-	return s.Action == actFillTag && turn.FullMember != "" && turn.Exhausted
+	return s.Action == ActFillTag && turn.FullMember != "" && turn.Exhausted
 }
 
 // sealedStep is one that a sealed chain takes.
@@ -54,61 +55,61 @@ func (s tagStep) Slot() view.Slot { return command.SlotOfTag(s.Tag) }
 // slotStep writes rows of one slot, which the chain must own likewise.
 type slotStep struct{ *step }
 
-func (s slotStep) Slot() view.Slot { return s.request.Slot }
+func (s slotStep) Slot() view.Slot { return s.Request.Slot }
 
 type sealedTagStep struct{ tagStep }
 
 func (sealedTagStep) Restores() {}
 
-func runStep(ctx context.Context, head Replica, r request, rows kv.Batch) (reply, error) {
-	s := &step{request: r, rows: rows, done: make(chan error, 1)}
+func runStep(ctx context.Context, head Replica, r Request, rows kv.Batch) (Reply, error) {
+	s := &step{Request: r, rows: rows, done: make(chan error, 1)}
 	var write chain.Write = s
 	if r.Backup != "" {
 		write = sealedStep{s}
 	}
 	switch r.Action {
-	case actRestoreTag:
+	case ActRestoreTag:
 		write = tagStep{s}
-	case actSealTag, actCheckTag:
+	case ActSealTag, ActCheckTag:
 		write = sealedTagStep{tagStep{s}}
-	case actKeepListings:
+	case ActKeepListings:
 		write = slotStep{s}
 	}
 	if !s.isWellFormed() {
-		return reply{}, errMalformed
+		return Reply{}, ErrMalformed
 	}
 	head.Write(write)
 	select {
 	case err := <-s.done:
 		switch {
 		case err != nil:
-			return reply{}, err
-		case s.refused == nil || s.Action != actErase && errors.Is(s.refused, command.ErrTagBusy):
+			return Reply{}, err
+		case s.refused == nil || s.Action != ActErase && errors.Is(s.refused, command.ErrTagBusy):
 			return s.answer, s.refused
-		case s.Action == actFillTag && errors.Is(s.refused, errNearlyFull): // The keys that it replaces will soon free some room.
+		case s.Action == ActFillTag && errors.Is(s.refused, errNearlyFull): // The keys that it replaces will soon free some room.
 			return s.answer, s.refused
 		}
-		return s.answer, final(s.refused)
+		return s.answer, Final(s.refused)
 	case <-ctx.Done():
-		return reply{}, ctx.Err()
+		return Reply{}, ctx.Err()
 	}
 }
 
 func (s *step) isWellFormed() bool {
 	switch s.Action {
-	case actRecall:
+	case ActRecall:
 		return s.Backup == ""
-	case actTrustIDs: // With a Cut, an earlier release asks to remove only some of the blind spots.
+	case ActTrustIDs:
 		return s.Backup == "" && s.Cut == ""
-	case actReport:
+	case ActReport:
 		return s.Backup == "" && areReports(s.rows)
-	case actKeepListings:
+	case ActKeepListings:
 		return s.Backup == "" && s.Slot < view.SlotCount && command.ValidRows(s.rows)
-	case actCheckTag:
+	case ActCheckTag:
 		return s.Backup == "" && len(s.Tag) > 0 && command.ValidRows(s.rows)
-	case actRestoreTag:
+	case ActRestoreTag:
 		return s.Backup == "" && len(s.Tag) > 0 && s.RequestID != "" && command.ValidRows(s.rows)
-	case actSettle:
+	case ActSettle:
 		return s.Backup != ""
 	}
 	return s.Backup != "" && command.ValidRows(s.rows)
@@ -117,9 +118,9 @@ func (s *step) isWellFormed() bool {
 func (s *step) Done(err error) { s.done <- err }
 
 func (s *step) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
-	s.answer = reply{Restoration: kv.RestorationOf(state)}
+	s.answer = Reply{Restoration: kv.RestorationOf(state)}
 	sealed := s.answer.Restoration.UnderWay()
-	if s.Action == actInspect {
+	if s.Action == ActInspect {
 		s.answer.Ended = endedIn(state)
 	}
 	if effects, s.refused = s.run(state, turn); turn.Budget.Spent() {
@@ -133,63 +134,63 @@ func (s *step) Execute(state kv.Reader, turn kv.Turn) (effects kv.Batch) {
 
 func (s *step) run(state kv.Reader, turn kv.Turn) (effects kv.Batch, err error) {
 	switch at := &s.answer.Restoration; {
-	case s.Action == actReport:
+	case s.Action == ActReport:
 		return s.rows, nil
-	case s.Action == actKeepListings:
+	case s.Action == ActKeepListings:
 		return command.KeepListings(state, turn, s.Slot, s.rows), nil
-	case s.Action == actCheckTag:
+	case s.Action == ActCheckTag:
 		return nil, command.CheckNotErased(state, s.Tag, s.rows)
-	case s.Action == actTrustIDs:
+	case s.Action == ActTrustIDs:
 		effects = command.ForgetBlindSpots(state)
 		s.answer.WasBlind = len(effects) > 0
 		return effects, nil
-	case s.Action == actRecall:
+	case s.Action == ActRecall:
 		s.answer.Outcome, s.answer.Forgotten, err = command.Recall(state, turn, s.Origin, s.Transfer, s.Label, s.rows)
 		return nil, err
-	case s.Action == actRestoreTag:
+	case s.Action == ActRestoreTag:
 		return command.RestoreTag(state, turn, s.Tag, s.RequestID, s.rows)
-	case s.Action == actSealTag:
+	case s.Action == ActSealTag:
 		return s.sealTag(state, turn)
-	case s.Action == actStartOver:
+	case s.Action == ActStartOver:
 		return s.startOver(state, turn)
-	case s.Action == actUnseal && *at == kv.Restoration{Backup: s.Backup}:
+	case s.Action == ActUnseal && *at == kv.Restoration{Backup: s.Backup}:
 		*at = kv.Restoration{}
 		return kv.RestoreStep(*at, nil), nil
-	case s.Action == actUnseal:
+	case s.Action == ActUnseal:
 		return nil, nil
 	case at.Backup == "" && !command.IsEmpty(state):
 		return nil, errors.New("it is not empty, or has had transfers")
-	case at.Backup == "" && s.Action == actSeal:
+	case at.Backup == "" && s.Action == ActSeal:
 		at.Backup = s.Backup
 		return kv.RestoreStep(*at, nil), nil
-	case at.Backup == "" && s.Action == actInspect:
+	case at.Backup == "" && s.Action == ActInspect:
 		return nil, nil
 	case at.Backup != s.Backup:
 		return nil, fmt.Errorf("it holds another backup, %q", at.Backup)
 	case at.Done:
 		return nil, nil
-	case s.Action == actFill, s.Action == actInstall, s.Action == actFillTag:
+	case s.Action == ActFill, s.Action == ActInstall, s.Action == ActFillTag:
 		return s.fill(state, turn)
-	case s.Action == actDeliver:
+	case s.Action == ActDeliver:
 		effects, s.answer.Outcome, err = command.DeliverRestored(state, turn, s.Chain, s.Transfer)
 		if err == nil && !command.IsUnsettled(state, s.Transfer) {
 			err = s.recallSettled(state, turn)
 		}
 		return effects, err
-	case s.Action == actDeliverFrom:
+	case s.Action == ActDeliverFrom:
 		effects, s.answer.Outcome, err = command.DeliverFrom(state, turn, s.Origin, s.Transfer, s.Label, parcelInRow(s.rows))
 		return effects, err
-	case s.Action == actSettle:
+	case s.Action == ActSettle:
 		return s.settle(state, turn)
-	case s.Action == actErase:
+	case s.Action == ActErase:
 		effects, s.answer.More, err = command.EraseTag(state, turn, s.Tag)
 		return effects, err
 	}
 	return nil, nil
 }
 
-// parcelRow wraps a parcel for actDeliver or actDeliverFrom, which only rows may follow. It is never stored.
-func parcelRow(parcel command.Parcel) (rows kv.Batch) {
+// ParcelRow wraps a parcel for ActDeliver or ActDeliverFrom, which only rows may follow. It is never stored.
+func ParcelRow(parcel command.Parcel) (rows kv.Batch) {
 	rows.Add(kv.Op{Kind: kv.Put, Key: command.SealedKey, Value: parcel.Pack()})
 	return rows
 }
@@ -202,7 +203,7 @@ func parcelInRow(rows kv.Batch) []byte {
 	return nil
 }
 
-// recallSettled says what an earlier run has done with a parcelRow's transfer.
+// recallSettled says what an earlier run has done with a ParcelRow's transfer.
 func (s *step) recallSettled(state kv.Reader, turn kv.Turn) error {
 	if len(s.rows) == 0 {
 		return nil
@@ -219,11 +220,11 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 		return nil, nil
 	case s.Chunk > at.Chunks:
 		return nil, fmt.Errorf("it was sent chunk %d but needs %d", s.Chunk, at.Chunks)
-	case s.Action == actInstall:
+	case s.Action == ActInstall:
 		rows = command.InstallRestored(state, turn, rows)
-	case s.Action == actFill && !s.AfterLoss && command.MovesRows(rows):
+	case s.Action == ActFill && !s.AfterLoss && command.MovesRows(rows):
 		return nil, errors.New("slots have moved in this archive, and this command is of a release that knows no moves; restore it into a new cluster with the new release")
-	case s.Action == actFillTag:
+	case s.Action == ActFillTag:
 		var err error
 		if rows, err = command.FillTag(state, turn, s.Tag, s.RequestID, s.rows, s.Last); err != nil {
 			return nil, err
@@ -236,7 +237,7 @@ func (s *step) fill(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 	}
 	at.Chunks, at.Done = at.Chunks+1, s.Last
 	effects := kv.RestoreStep(*at, rows)
-	if !s.Last || s.Action == actFillTag {
+	if !s.Last || s.Action == ActFillTag {
 		return effects, nil
 	}
 	effects = append(effects, command.Unseal(state)...)
@@ -279,8 +280,8 @@ func (s *step) sealTag(state kv.Reader, turn kv.Turn) (kv.Batch, error) {
 		return nil, nil
 	case s.Resume && at.Backup != s.Backup:
 		return nil, errors.New("another restore has taken its place")
-	case at.UnderWay() && !isRestoreOf(s.Tag, at.Backup):
-		return nil, errOtherRestore
+	case at.UnderWay() && !strings.HasPrefix(at.Backup, kv.HashTag(s.Tag).Backup()):
+		return nil, errors.New("another restore of its chain is unfinished")
 	}
 	removals, more, err := command.ClearTag(state, turn, s.Tag, s.RequestID, s.rows)
 	if err != nil {

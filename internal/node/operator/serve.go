@@ -1,4 +1,4 @@
-package backup
+package operator
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
@@ -46,7 +47,7 @@ func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store,
 	var staged stagedTag
 	defer staged.drop()
 	for {
-		var r request
+		var r Request
 		if err := peer.ReadJSON(conn, &r); err != nil {
 			return err
 		}
@@ -58,62 +59,62 @@ func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store,
 			return err
 		}
 		audit(logger, conn, r)
-		var answer reply
+		var answer Reply
 		replica := replicaOf(r.Chain)
 		err := caller.admit(r.Action)
 		switch {
 		case err != nil:
-		case r.Action == actPurge:
+		case r.Action == ActPurge:
 			answer.Purge, err = purge(ctx, conn, disk, replicaOf)
-		case r.Action == actAcceptTime:
+		case r.Action == ActAcceptTime:
 			err = acceptTime(clock, r)
-		case r.Action == actManagers:
+		case r.Action == ActManagers:
 			answer.Managers = managers
-		case r.Action == actFunctions:
+		case r.Action == ActFunctions:
 			answer.Functions = libraries.Copy()
-		case r.Action == actHeads:
+		case r.Action == ActHeads:
 			answer, err = logEnds(r.Chains, replicaOf, Replica.LogEnd)
-		case r.Action == actHold:
+		case r.Action == ActHold:
 			return hold(conn, r, clock, replicaOf)
 		case replica == nil:
 			err = chain.ErrElsewhere
-		case r.Action == actSnapshot:
+		case r.Action == ActSnapshot:
 			return sendSnapshot(ctx, conn, pace, replica)
-		case r.Action == actPosition:
+		case r.Action == ActPosition:
 			if answer.Seq, err = position(ctx, replica); err == nil {
 				answer.Tenure, err = storedTenure(replica)
 			}
-		case r.Action == actDigest:
+		case r.Action == ActDigest:
 			answer.Digest, err = digest(ctx, conn, replica, r.Seq, r.Scrub)
-		case r.Action == actDisown:
+		case r.Action == ActDisown:
 			err = whileWorking(ctx, conn, replica.Disk().Disown)
-		case r.Action == actKeep:
+		case r.Action == ActKeep:
 			err = whileWorking(ctx, conn, replica.Disk().KeepDisputed)
-		case r.Action == actChanges:
+		case r.Action == ActChanges:
 			if err := sendChanges(ctx, conn, pace, replica, r); err != nil {
 				return err
 			}
 			continue
-		case r.Action == actOldest:
+		case r.Action == ActOldest:
 			answer.Positions = []view.Position{replica.Disk().History().Oldest()}
-		case r.Action == actStageTag && !r.Last:
+		case r.Action == ActStageTag && !r.Last:
 			err = staged.add(r, rows)
-		case r.Action == actStageTag:
+		case r.Action == ActStageTag:
 			answer, err = staged.restore(ctx, conn, replica, r, rows)
-		case r.Action == actStandBy && (r.Chunk == 0 || r.Chunk != uint64(len(staged.chunks))):
-			err = errMalformed
-		case r.Action == actStandBy:
-			respond(conn, reply{}, nil)
+		case r.Action == ActStandBy && (r.Chunk == 0 || r.Chunk != uint64(len(staged.chunks))):
+			err = ErrMalformed
+		case r.Action == ActStandBy:
+			respond(conn, Reply{}, nil)
 			staged.standBy(ctx, r, rows, replicaOf)
 			return nil
-		case r.Action == actArchived:
+		case r.Action == ActArchived:
 			replica.NoteArchived()
-		case r.Action == actSeed:
+		case r.Action == ActSeed:
 			err = seed(replica, r)
 		case slices.Contains(steps, r.Action):
 			answer, err = runStep(ctx, replica, r, rows)
 		default:
-			err = errUnknown(r.Action)
+			err = ErrUnknown(r.Action)
 		}
 		if err := respond(conn, answer, err); err != nil {
 			return err
@@ -121,9 +122,9 @@ func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store,
 	}
 }
 
-func respond(conn net.Conn, answer reply, err error) error {
+func respond(conn net.Conn, answer Reply, err error) error {
 	if err != nil && !errors.As(err, &answer.Refusal) {
-		answer.Refusal = &refusal{Why: err.Error()}
+		answer.Refusal = &Refusal{Why: err.Error()}
 	}
 	conn.SetWriteDeadline(time.Now().Add(commandSilence))
 	return peer.WriteJSON(conn, answer)
@@ -134,13 +135,13 @@ func respond(conn net.Conn, answer reply, err error) error {
 func sendSnapshot(ctx context.Context, conn net.Conn, pace *pacer.Stream, replica Replica) error {
 	ticket, err := chain.AwaitAnyKey(ctx, replica)
 	if err != nil {
-		return respond(conn, reply{}, err)
+		return respond(conn, Reply{}, err)
 	}
 	return replica.Disk().WriteSnapshot(&confirmed{Writer: pace.Writer(ctx, impatient{conn, commandSilence}), confirm: func() error {
 		if !replica.Confirm(ticket) {
-			return errors.Join(chain.ErrNoLease, respond(conn, reply{}, chain.ErrNoLease))
+			return errors.Join(chain.ErrNoLease, respond(conn, Reply{}, chain.ErrNoLease))
 		}
-		return respond(conn, reply{}, nil)
+		return respond(conn, Reply{}, nil)
 	}})
 }
 
@@ -194,25 +195,17 @@ func digest(ctx context.Context, conn net.Conn, replica Replica, seq view.Seq, s
 		case <-time.After(workingEvery):
 			if view.Seq(replica.Status().Committed) < seq {
 				cancel(errNotReached)
-			} else if err := respond(conn, reply{Working: true}, nil); err != nil {
+			} else if err := respond(conn, Reply{Working: true}, nil); err != nil {
 				cancel(err)
 			}
 		}
 	}
 }
 
-// impatient gives up on a connection that falls silent.
-type impatient struct {
-	conn    net.Conn
-	silence time.Duration
-}
-
-func (i impatient) Read(b []byte) (int, error) {
-	i.conn.SetReadDeadline(time.Now().Add(i.silence))
-	return i.conn.Read(b)
-}
-
-func (i impatient) Write(b []byte) (int, error) {
-	i.conn.SetWriteDeadline(time.Now().Add(i.silence))
-	return i.conn.Write(b)
+// storedTenure returns the zero Tenure for a chain that has had no part in any move.
+func storedTenure(replica Replica) (*view.Tenure, error) {
+	state := replica.Disk().Read()
+	defer state.Close()
+	t, _ := kv.TenureOf(state)
+	return &t, state.Err()
 }

@@ -1,7 +1,6 @@
-package backup
+package operator
 
 import (
-	"context"
 	"encoding/binary"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -37,16 +36,4 @@ func forgetEnded(state kv.Reader) (effects kv.Batch) {
 		effects.Add(kv.Op{Kind: kv.Clear, Key: endedKey})
 	}
 	return effects
-}
-
-// endedEarlier returns, in order, the transfers that earlier runs from the same files have ended with no outcome.
-func (l *loss) endedEarlier(ctx context.Context) ([]command.Serial, error) {
-	if l.cluster.isLost(l.chain) {
-		return nil, nil
-	}
-	answer, err := l.cluster.askHead(ctx, request{Action: actInspect, Chain: l.chain, Backup: l.seal()}, nil)
-	if isFinal(err) { // It is sealed for other files, and will start over.
-		return nil, nil
-	}
-	return answer.Ended, err
 }
