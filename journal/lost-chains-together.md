@@ -30,6 +30,8 @@ A decided sale is now settled as done whatever happens. Its away half runs in th
 **A chain that is down** used to pass with `--partial`. By reading, that could tear a sale too: the silent chain may hold the one payee who knows the verdict.
 Waiting mends that, so the restore waits. `--partial` remains only for what can never be read: a feed that has run out, or a lost chain that cannot be restored beside the others.
 
+A first version of that refused a feed that had run out too, since both errors said "gave up". No test had let a feed run out before a lost chain's restore, and one now does.
+
 **The exception** is the two ends of an unfinished move. The first one's word ends the move, and decides which slots the second is to have, so they stay in turn.
 `roster` is the pure rule for who must be named. Its test tries every command for each of 32 sets of lost chains.
 

@@ -21,7 +21,7 @@ var allSlots = view.Range{Last: view.SlotCount - 1}
 func (l *loss) miss(err error) error {
 	if errors.Is(err, errUnnamed) {
 		return err
-	} else if errors.Is(err, errGaveUp) {
+	} else if errors.Is(err, errGaveUp) && !errors.Is(err, errFellOff) {
 		return fmt.Errorf("%w; run this again once that answers, or if its nodes are gone for good, declare them with `picket node lost`", err)
 	} else if err != nil {
 		l.BlindSpots = []view.Range{l.reach()}

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -145,4 +146,33 @@ func TestATransferThatLeftNoTraceIsNotPaidTwice(t *testing.T) {
 	s.expectIDLost(sent)
 	must(t, s.store.Transfer(clustertest.Context(t), gift("new", bobs, anns, 5)))
 	s.expectNumber(anns, 10-1+5)
+}
+
+// B10. No waiting brings back a feed that has run out, so --partial must get past it.
+//
+//ci:long
+func TestAFastIDPaysOnceThoughTheFeedThatHadItHasRunOut(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6, Prepare: func(p *cluster.Process) {
+		if p.Role == cluster.Node {
+			p.Argv = append(p.Argv, "--feed-retention=2s")
+		}
+	}})
+	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
+	s.commit(client.NewTxn().Set(ann, "100"))
+	_, err := backup.Take(ctx, s.options(), dir)
+	ahead := time.Now().Add(time.Hour).UnixMilli()
+	sent := gift(fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ahead>>16, ahead&0xffff), ann, bob, 10)
+	must(t, errors.Join(err, s.store.Transfer(ctx, sent)))
+	afterGift, err := backup.Take(ctx, s.options(), t.TempDir())
+	must(t, err)
+	eventually(t, "neither the feed nor the log has the gift", func() bool {
+		s.commit(client.NewTxn().IncrBy(s.on(other, 1, "ticks"), 1))
+		s.picket("purge")
+		return backup.FellOff(ctx, s.options(), other, afterGift)
+	})
+	s.loseChain()
+	s.expectExit(1, "give --partial; nothing was changed", "restore", dir, "--chain=0")
+	s.expectExit(3, "0 transfers cross", "restore", dir, "--chain=0", "--partial")
+	s.expectIDLost(sent)
+	s.expectNumber(bob, 10)
 }

@@ -168,7 +168,7 @@ func TestAWrongKeyCastsNoDoubtOnRecentChanges(t *testing.T) {
 	})
 	a.stop()
 	s.loseAll()
-	_, err = backup.RestoreChain(ctx, options, dir, lost, nil)
+	_, err = backup.RestoreChains(ctx, options, dir, both, nil)
 	if expectError(t, err, "cannot be decrypted"); strings.Contains(err.Error(), "without that file") {
 		t.Error(err)
 	}
