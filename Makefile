@@ -2,7 +2,7 @@
 
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release compare generate test test-long lint tools bin/ci clean
+.PHONY: build release compare generate test test-long known lint tools bin/ci clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -12,13 +12,15 @@ release:
 	.ci/release
 
 # test/ci says what each job runs. A test of over 10 s has the line //ci:long above it, and is left to `make test-long` and .ci/run.
-JOBS = -short
-
 test: tools bin/ci
-	@bin/ci $(JOBS)
+	@bin/ci -short
 
 test-long: tools bin/ci
 	@bin/ci ^long/ ^lint/darwin
+
+# The scripts of open bugs, which are expected to fail. NAMES picks some of test/known.
+known: tools
+	test/known/run $(NAMES)
 
 lint: tools bin/ci
 	@bin/ci -short ^lint/

@@ -21,8 +21,17 @@ import (
 
 // This file makes jobs of the Go tests: one for each long test, and one for all other tests of each package.
 
-// The packages in sequential share no state between goroutines, and the race detector would make their tests ten times slower.
-var sequential = []string{"internal/lab/sim", "internal/protocol/plan", "internal/command"}
+// The tests of the packages in clockless write no files, and no delay can fail them. They run in the background.
+var clockless = []string{
+	"internal/lab/movemodel", "internal/lab/sim", "internal/lab/sim/lanes", "internal/protocol/lineage", "internal/protocol/plan",
+	"internal/protocol/timeofday",
+}
+
+// The tests of the packages in sequential share no state between goroutines, and the race detector would make them ten times slower.
+var sequential = append([]string{"internal/command"}, clockless...)
+
+// drills is the package whose tests play drills, and so are held to time limits.
+const drills = "internal/lab/drill"
 
 // shards says into how many jobs a package's other tests are dealt, where one job would outlast all the rest of its stage.
 var shards = map[string]int{"internal/store": 4, "internal/tools/backup": 2}
@@ -35,6 +44,15 @@ var racing = []string{"GORACE=atexit_sleep_ms=0"}
 
 // testCores is what a job of tests gets, unless it asks for more. With fewer, the event loop would never keep its core, as it does in production.
 const testCores = 3
+
+// sharedCores says how many of its three cores a job of tests shares with another. A shared core counts as half,
+// and a job books enough that its usual use is at most 70% of that. One that was never measured books two.
+func sharedCores(usual cost) int {
+	if usual.busy == 0 {
+		return 2
+	}
+	return min(testCores, max(0, int(2*(testCores-usual.busy/0.7))))
+}
 
 // goTest is a test, and what the lines //ci:long, //ci:cores N and //ci:alone in its comment ask for.
 type goTest struct {
@@ -64,7 +82,7 @@ func (p *plan) addGoTests() error {
 func (p *plan) addPackage(pkg goPackage) {
 	name := strings.TrimPrefix(pkg.dir, "internal/")
 	binary := filepath.Join("bin", "tests", pkg.dir+".test")
-	build := job{name: "build/test/" + name, cores: 2, usual: 5 * time.Second, env: compiling}
+	build := job{name: "build/test/" + name, cores: 2, usual: cost{took: 5 * time.Second}, env: compiling}
 	flags, env := []string{"-tags=invariants"}, compiling
 	if !slices.Contains(sequential, pkg.dir) {
 		build.needs, flags, env = []*job{p.checked}, checked, racing
@@ -80,7 +98,16 @@ func (p *plan) addPackage(pkg goPackage) {
 		env = append(slices.Clone(env), "TEST_BINARIES="+root+checkedBinaries)
 	}
 	run := func(j job, filter string) {
-		j.dir, j.env, j.needs = pkg.dir, env, needs
+		j.dir, j.env, j.needs, j.quiet = pkg.dir, env, needs, pkg.dir == drills
+		switch {
+		case j.stage == alone:
+			j.cores = cmp.Or(j.cores, aloneCores)
+		case j.cores > 0: // It has asked for them, so they are its own.
+		case slices.Contains(clockless, pkg.dir):
+			j.stage, j.cores = background, testCores
+		default:
+			j.cores, j.shared = testCores, sharedCores(p.usual[j.name])
+		}
 		added := p.add(j)
 		// Many tests start a cluster, whose leases need some CPU.
 		added.argv = words([]string{root + binary}, "-test.v -test.paniconexit0 -test.timeout=30m -test.parallel", max(1, added.cores/2), filter)
@@ -94,7 +121,7 @@ func (p *plan) addPackage(pkg goPackage) {
 		default:
 			others = append(others, t.name)
 			if !p.short {
-				run(job{name: path.Join("long", name, t.name), stage: t.stage, cores: cmp.Or(t.cores, testCores), tests: []string{t.name}}, "-test.run ^"+t.name+"$")
+				run(job{name: path.Join("long", name, t.name), stage: t.stage, cores: t.cores, tests: []string{t.name}}, "-test.run ^"+t.name+"$")
 			}
 		}
 	}
@@ -104,10 +131,10 @@ func (p *plan) addPackage(pkg goPackage) {
 	}
 	for i, tests := range dealt[1:] {
 		others = append(others, tests...)
-		run(job{name: fmt.Sprintf("test/%s-%d", name, i+2), cores: testCores, tests: tests}, "-test.run ^("+strings.Join(tests, "|")+")$")
+		run(job{name: fmt.Sprintf("test/%s-%d", name, i+2), tests: tests}, "-test.run ^("+strings.Join(tests, "|")+")$")
 	}
 	// This job leaves out only what is named, so it runs examples, fuzz seeds and whatever else the listing has missed.
-	run(job{name: "test/" + name, cores: testCores, tests: dealt[0]}, "-test.skip ^("+strings.Join(others, "|")+")$")
+	run(job{name: "test/" + name, tests: dealt[0]}, "-test.skip ^("+strings.Join(others, "|")+")$")
 }
 
 func listPackages() ([]goPackage, error) {

@@ -6,8 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 	"time"
 )
@@ -17,7 +15,7 @@ const (
 	// fullLoad is the size of machine whose load the drills carry: 16,000 operations a second, unless a drill has a rate of its own.
 	fullLoad = 32
 	// simSeeds are played from seed 0. A small machine plays seedsPerCore for each of its cores.
-	simSeeds, seedsPerCore, seedsPerJob = 96_000, 3000, 1000
+	simSeeds, seedsPerCore = 96_000, 3000
 )
 
 // checked is how nearly everything is built and vetted, so that it is compiled once.
@@ -28,42 +26,43 @@ var checked = []string{"-race", "-tags=invariants"}
 type plan struct {
 	machine
 	short bool
+	usual map[string]cost
 	jobs  []*job
 	// The builds that others need. A short plan has only the first.
 	checked, plain, shipped, s3Server *job
 }
 
 // catalogue returns every job, fitted to the machine.
-func catalogue(m machine, short bool) ([]*job, error) {
-	p := &plan{machine: m, short: short}
+func catalogue(m machine, short bool, usual map[string]cost) ([]*job, error) {
+	p := &plan{machine: m, short: short, usual: usual}
 	p.addBuilds()
 	p.addLints()
-	parts := []func() error{p.addGoTests}
 	if !short {
 		p.addDeeperTests()
-		p.addSimulator()
-		parts = append(parts, p.addKnownBugs, p.addDrills)
 	}
-	for _, add := range parts {
-		if err := add(); err != nil {
+	if err := p.addGoTests(); err != nil {
+		return nil, err
+	}
+	if !short {
+		p.addSimulator()
+		if err := p.addDrills(); err != nil {
 			return nil, err
 		}
 	}
-	usual, err := readTimes(".ci/times")
-	for _, j := range p.jobs {
-		j.usual = cmp.Or(usual[j.name], j.usual, time.Minute)
-	}
-	return p.jobs, err
+	return p.jobs, nil
 }
 
 func (p *plan) add(j job) *job {
 	if strings.HasPrefix(j.name, "build/") || strings.HasPrefix(j.name, "lint/") {
 		j.stage = building
 	}
-	if j.stage == alone {
-		j.cores = len(p.cores)
+	j.usual = cmp.Or(p.usual[j.name], j.usual, cost{took: time.Minute})
+	j.quiet = j.quiet || j.stage == drilling || j.stage == alone
+	if j.quiet {
+		j.shared = 0
 	}
 	j.cores = min(j.cores, len(p.cores))
+	j.shared = min(j.shared, j.cores)
 	p.jobs = append(p.jobs, &j)
 	return &j
 }
@@ -133,15 +132,18 @@ func (p *plan) addDeeperTests() {
 
 func (p *plan) addSimulator() {
 	const test = "go test -v -count=1 -timeout=40m ./internal/lab/sim -long -run"
-	p.add(job{name: "sim/full-size", stage: anytime, cores: 1, needs: []*job{p.plain}, tests: []string{fullSizeTest}, argv: words(test, "AtFullSize")})
+	p.add(job{name: "sim/full-size", stage: background, cores: 1, needs: []*job{p.plain}, tests: []string{fullSizeTest}, argv: words(test, "AtFullSize")})
 	mutants := p.add(job{name: "sim/mutants", stage: checking, cores: 8, needs: []*job{p.plain}, tests: []string{"TestEachBrokenRuleIsCaught"},
 		argv: words(test, "EachBrokenRule")})
 	if !p.roomy() {
 		mutants.leftOut = tooFewCores
 	}
-	for first := 0; first < simSeeds; first += seedsPerJob {
-		j := p.add(job{name: fmt.Sprintf("sim/seeds/%05d", first), stage: anytime, cores: 1, usual: 80 * time.Second, needs: []*job{p.shipped},
-			argv: words("bin/picket-lab sim --seed", first, "--seeds", seedsPerJob)})
+	for first, count := 0, 1000; first < simSeeds; first += count {
+		if first >= simSeeds*2/3 {
+			count = 250 // The last jobs are short, so that all cores end together.
+		}
+		j := p.add(job{name: fmt.Sprintf("sim/seeds/%05d", first), stage: background, cores: 1, needs: []*job{p.shipped},
+			argv: words("bin/picket-lab sim --seed", first, "--seeds", count)})
 		if !p.roomy() && first >= seedsPerCore*len(p.cores) {
 			j.leftOut = tooFewCores
 		}
@@ -149,31 +151,6 @@ func (p *plan) addSimulator() {
 }
 
 const tooFewCores = "this machine has fewer than 8 cores"
-
-var knownBugScript = regexp.MustCompile(`(?m)^run\(story\)`)
-
-func (p *plan) addKnownBugs() error {
-	scripts, err := filepath.Glob("test/known/*.py")
-	if err != nil {
-		return err
-	}
-	for _, script := range scripts {
-		text, err := os.ReadFile(script)
-		if err != nil {
-			return err
-		}
-		if !knownBugScript.Match(text) {
-			continue
-		}
-		name := strings.TrimSuffix(filepath.Base(script), ".py")
-		j := p.add(job{name: "known/" + name, stage: showing, cores: 2, needs: []*job{p.shipped, p.plain}, env: []string{"PICKET_BUILT=bin/picket"},
-			argv: words("test/known/run", name)})
-		if slices.Contains(p.lacks, namespaces) {
-			j.leftOut = "this machine lacks " + namespaces
-		}
-	}
-	return nil
-}
 
 func (p *plan) addDrills() error {
 	list := exec.Command("go", "run", "./cmd/picket-lab", "drill", "list")
@@ -191,12 +168,12 @@ func (p *plan) addDrills() error {
 				j.argv = words(j.argv, "--chains 128")
 			}
 		case "overload", "greedy":
-			j.stage, j.cores = alone, len(p.cores)
+			j.stage, j.cores = alone, min(aloneCores, len(p.cores))
 			if !p.roomy() {
 				j.leftOut = tooFewCores
 			}
 		case "hot-key":
-			j.stage, j.cores = alone, len(p.cores)
+			j.stage, j.cores = alone, min(aloneCores, len(p.cores))
 			j.argv = words(j.argv, "--size 0.05")
 		case "catch-up":
 			j.argv = words(j.argv, "--size 0.05")
@@ -208,7 +185,8 @@ func (p *plan) addDrills() error {
 }
 
 // A drill under the full load keeps three cores busy, and moment with 400 chains six.
-const drillCores, momentCores = 5, 12
+// None of those that run alone keeps more than eight busy.
+const drillCores, momentCores, aloneCores = 5, 12, 16
 
 func (p *plan) addDrill(name, args string) *job {
 	argv := words("bin/picket-lab drill", args, "--seed", cmp.Or(os.Getenv("SEED"), "1"), "--report", filepath.Join(logDir, "drill", name+".html"))

@@ -18,8 +18,6 @@ type machine struct {
 // roomy reports whether the machine can carry the full loads. Two cores cannot carry 400 chains on eleven processes.
 func (m machine) roomy() bool { return len(m.cores) >= 8 }
 
-const namespaces = "the right to make namespaces"
-
 func inspectMachine() (machine, error) {
 	var m machine
 	var allowed unix.CPUSet
@@ -34,7 +32,7 @@ func inspectMachine() (machine, error) {
 	for _, need := range [][2]string{
 		{"user namespaces", "unshare -Urn nft list ruleset"},
 		{"the right to mount", "unshare -m mount -t tmpfs tmpfs /tmp"},
-		{namespaces, "unshare -mn true"},
+		{"the right to make namespaces", "unshare -mn true"},
 		{"the repository's history", `test "$(git rev-parse --is-shallow-repository)" = false`},
 		{"the programs that .ci/run installs", "hash chromium prometheus promtool nft ip mkfs.ext4"},
 	} {

@@ -1,4 +1,4 @@
-// Command ci runs the project's checks as one queue of jobs, each on cores of its own.
+// Command ci runs the project's checks as one queue of jobs.
 // `make test` and .ci/run call it, and CONTRIBUTING.md says how to use them.
 //
 // It works in the root of the repository, and on the cores that it was started on.
@@ -21,7 +21,7 @@ const logDir = "ci-logs"
 
 func main() {
 	log.SetFlags(0)
-	short := flag.Bool("short", false, "leave out the long tests, the drills, the audit, the known bugs and most of the simulator")
+	short := flag.Bool("short", false, "leave out the long tests, the drills, the audit and most of the simulator")
 	list := flag.Bool("list", false, "name the jobs, with their cores, usual times and commands, and run none")
 	keep := flag.Bool("keep", false, "keep a failed job's data, and not only its logs; a drill's can take several GB")
 	flag.Usage = func() {
@@ -32,7 +32,9 @@ func main() {
 
 	m, err := inspectMachine()
 	must(err)
-	jobs, err := catalogue(m, *short)
+	usual, err := readTimes(".ci/times")
+	must(err)
+	jobs, err := catalogue(m, *short, usual)
 	must(err)
 	jobs, err = choose(jobs, flag.Args())
 	must(err)
@@ -90,7 +92,7 @@ func printJobs(jobs []*job) {
 		if j.leftOut != "" {
 			what = "left out: " + j.leftOut
 		}
-		fmt.Printf("%-60s %2d cores %6v  %s\n", j.name, j.cores, j.usual, what)
+		fmt.Printf("%-60s %2d cores %6v  %s\n", j.name, j.cores, j.usual.took, what)
 	}
 }
 

@@ -16,9 +16,13 @@ type job struct {
 	needs []*job   // These must have passed before it starts.
 	stage stage
 	cores int
+	// shared says how many of its cores may each serve one other job too.
+	shared int
+	// quiet keeps the background off its cores.
+	quiet bool
 	// heavy marks a drill that takes so much of the disk that no other heavy one may run beside it.
 	heavy bool
-	usual time.Duration
+	usual cost
 	// tests, if set, says that argv prints what `go test -v` does, and names the tests that must be among those that ran.
 	tests []string
 	// leftOut says why this machine cannot run it.
@@ -49,12 +53,11 @@ const (
 	checking
 	// drilling is for clusters under load, which are held to time limits. Only a few run at once.
 	drilling
-	// alone is for a job that measures the machine, or fills it. It gets every core.
+	// alone is for a job that measures the machine, or fills it. Only the background runs beside it.
 	alone
-	// showing is for the scripts of known bugs. Some fill the disk or the memory, so they come after all that must pass.
-	showing
-	// anytime is for a job that writes nothing and keeps its own time. It takes the cores that the other stages leave.
-	anytime
+	// background is for a job that writes nothing and keeps its own time. It runs during every stage, at idle priority,
+	// on all the cores that no quiet job has. So it takes only what other jobs leave unused.
+	background
 )
 
 // lanes is how many jobs of the drilling stage share the disk (journal/ci.md).
@@ -62,57 +65,111 @@ const lanes = 3
 
 // queue decides when each job starts, and on which cores.
 type queue struct {
-	waiting []*job // by the time that must pass from their start to the end of all that needs them, longest first
-	running map[*job][]int
-	passed  map[*job]bool // of those that have ended
-	free    []int
-	cores   int
+	cores   []int
+	waiting []*job         // by the time that must pass from their start to the end of all that needs them, longest first
+	running map[*job][]int // with its cores, of which the shared ones come last; a job of the background has none
+	passed  map[*job]bool  // of those that have ended
 }
 
 // newQueue takes jobs that come after those that they need, and ask for no more cores than there are.
 func newQueue(jobs []*job, cores []int) *queue {
 	ahead := map[*job]time.Duration{}
 	for _, j := range slices.Backward(jobs) {
-		ahead[j] += j.usual
+		if j.stage != background { // Its time depends on its neighbours, so the background keeps the order that it came in.
+			ahead[j] += j.usual.took
+		}
 		for _, needed := range j.needs {
 			ahead[needed] = max(ahead[needed], ahead[j])
 		}
 	}
 	waiting := slices.Clone(jobs)
 	slices.SortStableFunc(waiting, func(a, b *job) int { return cmp.Compare(ahead[b], ahead[a]) })
-	return &queue{waiting: waiting, running: map[*job][]int{}, passed: map[*job]bool{}, free: slices.Clone(cores), cores: len(cores)}
+	return &queue{cores: cores, waiting: waiting, running: map[*job][]int{}, passed: map[*job]bool{}}
 }
 
 func (q *queue) empty() bool { return len(q.waiting)+len(q.running) == 0 }
 
 // start returns a job that may start now and its cores, or else nil.
 func (q *queue) start() (*job, []int) {
-	j := q.next()
-	if j == nil || j.cores > len(q.free) { // No shorter job passes it, or a wide one would never find room.
-		return nil, nil
-	}
-	q.waiting = slices.DeleteFunc(q.waiting, func(other *job) bool { return other == j })
-	q.running[j], q.free = slices.Clone(q.free[:j.cores]), q.free[j.cores:]
-	return j, q.running[j]
-}
-
-func (q *queue) next() *job {
-	now := q.stage()
-	if now == alone || now == drilling && q.runningIn(drilling) == lanes {
-		if j := q.firstReady(anytime); j != nil || now == drilling {
-			return j
+	threads := 0 // of the background
+	for j := range q.running {
+		if j.stage == background {
+			threads += j.cores
 		}
 	}
-	// As the last tests end, seeds would take every core, and keep the first drills waiting for minutes.
-	if now == checking && q.runningIn(anytime) >= q.cores/3 && q.firstReady(drilling) != nil {
-		return q.firstReady(now)
+	open := len(q.backgroundCores())
+	if j := q.next(); j != nil { // No shorter job passes it, or a wide one would never find room.
+		if j.quiet && j.cores == open && threads > 0 {
+			return nil, nil // The background would have nowhere to go, so it must run dry first.
+		}
+		if cores := q.roomFor(j); cores != nil {
+			return q.begin(j, cores)
+		}
 	}
-	return cmp.Or(q.firstReady(now), q.firstReady(anytime))
+	if j := q.firstReady(background); j != nil && threads < open {
+		return q.begin(j, nil)
+	}
+	return nil, nil
+}
+
+func (q *queue) begin(j *job, cores []int) (*job, []int) {
+	q.waiting = slices.DeleteFunc(q.waiting, func(other *job) bool { return other == j })
+	q.running[j] = cores
+	return j, cores
+}
+
+// next returns the job whose turn it is, outside the background.
+func (q *queue) next() *job {
+	now := q.stage()
+	if now == background || now == drilling && q.runningIn(drilling) == lanes || now == alone && q.runningIn(alone) > 0 {
+		return nil
+	}
+	return q.firstReady(now)
+}
+
+// roomFor returns cores for a job, the shared ones last, or nil if there are too few.
+func (q *queue) roomFor(j *job) []int {
+	const half, whole = 1, 2
+	booked := map[int]int{}
+	for other, cores := range q.running {
+		for i, core := range cores {
+			if i < other.cores-other.shared {
+				booked[core] += whole
+			} else {
+				booked[core] += half
+			}
+		}
+	}
+	var free, halves []int
+	for _, core := range q.cores {
+		switch booked[core] {
+		case 0:
+			free = append(free, core)
+		case half:
+			halves = append(halves, core)
+		}
+	}
+	halves = halves[:min(j.shared, len(halves))]
+	if len(free)+len(halves) < j.cores {
+		return nil
+	}
+	return slices.Concat(free[:j.cores-len(halves)], halves)
+}
+
+// backgroundCores returns the cores that no quiet job has.
+func (q *queue) backgroundCores() []int {
+	open := slices.Clone(q.cores)
+	for j, cores := range q.running {
+		if j.quiet {
+			open = slices.DeleteFunc(open, func(core int) bool { return slices.Contains(cores, core) })
+		}
+	}
+	return open
 }
 
 // stage is the earliest one that has a job which has not ended.
 func (q *queue) stage() stage {
-	earliest := anytime
+	earliest := background
 	for _, j := range q.waiting {
 		earliest = min(earliest, j.stage)
 	}
@@ -146,8 +203,6 @@ func (q *queue) firstReady(s stage) *job {
 
 // end frees a job's cores. It returns the jobs that can now never start, because they need one that failed.
 func (q *queue) end(j *job, passed bool) (doomed []*job) {
-	q.free = append(q.free, q.running[j]...)
-	slices.Sort(q.free)
 	delete(q.running, j)
 	q.passed[j] = passed
 	if passed {

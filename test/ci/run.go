@@ -27,6 +27,7 @@ type runner struct {
 	scratch  string // a folder that has each job's temporary folder
 	keepData bool
 	watch    *watcher
+	idlers   idlers
 	out      io.Writer
 	began    time.Time
 }
@@ -49,7 +50,7 @@ func newRunner(m machine, logs string, keepData bool, out io.Writer) (*runner, e
 		return nil, err
 	}
 	watch, err := startWatcher(scratch)
-	return &runner{machine: m, logs: logs, scratch: scratch, keepData: keepData, watch: watch, out: out, began: time.Now()}, err
+	return &runner{machine: m, logs: logs, scratch: scratch, keepData: keepData, watch: watch, idlers: idlers{watch: watch}, out: out, began: time.Now()}, err
 }
 
 func (r *runner) close() {
@@ -63,23 +64,25 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 	q, ended := newQueue(jobs, r.cores), make(chan outcome)
 	reminder := time.NewTicker(time.Minute)
 	defer reminder.Stop()
-	started, times := map[*job]time.Time{}, map[string]time.Duration{}
+	started, times := map[*job]time.Time{}, map[string]cost{}
 	var failed []outcome
 	now := building
 	for !q.empty() {
 		for j, cores := q.start(); j != nil; j, cores = q.start() {
-			if j.stage == alone || j.stage > now && j.stage != anytime {
+			r.idlers.moveTo(q.backgroundCores())
+			if j.stage == alone || j.stage > now && j.stage != background {
 				now = j.stage
 				r.watch.flushDisk()
 			}
 			started[j] = time.Now()
 			go func() { ended <- r.run(ctx, j, cores) }()
 		}
+		r.idlers.moveTo(q.backgroundCores())
 		select {
 		case o := <-ended:
 			doomed := q.end(o.job, o.err == nil)
 			if o.err == nil {
-				times[o.name] = o.took
+				times[o.name] = cost{o.took, o.waits.busy}
 			} else if ctx.Err() == nil {
 				failed = append(failed, o)
 			}
@@ -88,20 +91,15 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 			}
 		case <-reminder.C:
 			for j := range q.running {
-				if took := time.Since(started[j]); took > 2*j.usual+3*time.Minute {
+				if took := time.Since(started[j]); took > 2*j.usual.took+3*time.Minute && (j.stage != background || q.stage() == background) {
 					r.say("still running after %v: %s; see %s", took.Round(time.Second), j.name, r.logOf(j))
 				}
 			}
 		}
 	}
 
-	for _, o := range failed { // A service may keep only the end of the output.
-		fmt.Fprintf(r.out, "failed: %s\n      %.200s; %v\n", o.name, o.err, o.waits)
-		for _, line := range causes(o.output) {
-			fmt.Fprintf(r.out, "      | %.200s\n", strings.TrimSpace(line))
-		}
-	}
 	r.say("the end; each job's output is in %s/", r.logs)
+	fmt.Fprint(r.out, recap(failed))
 	summary := fmt.Sprintf("%d passed, %d failed\n", len(times), len(jobs)-len(times))
 	if err := errors.Join(writeTimes(filepath.Join(r.logs, "times"), times), os.WriteFile(filepath.Join(r.logs, "summary"), []byte(summary), 0o644)); err != nil {
 		r.say("%v", err)
@@ -197,25 +195,37 @@ func (r *runner) execute(ctx context.Context, j *job, cores []int, temp string) 
 	}
 	defer log.Close()
 
-	var list []string
-	for _, core := range cores {
-		list = append(list, strconv.Itoa(core))
-	}
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("it had not ended after %v", patience))
 	defer cancel()
-	cmd := exec.CommandContext(ctx, "taskset", append([]string{"-c", strings.Join(list, ",")}, j.argv...)...)
+	argv, env := words("chrt --idle 0", j.argv), []string{fmt.Sprint("GOMAXPROCS=", j.cores)}
+	if j.stage != background {
+		var list []string
+		for _, core := range cores {
+			list = append(list, strconv.Itoa(core))
+		}
+		argv, env = words("taskset -c", strings.Join(list, ","), j.argv), nil
+	}
+	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = j.dir, log, log
-	cmd.Env = slices.Concat(cmd.Environ(), j.env, []string{"TMPDIR=" + temp})
+	cmd.Env = slices.Concat(cmd.Environ(), env, j.env, []string{"TMPDIR=" + temp})
 	// The session tells the job's processes from all others, though a cluster's have process groups of their own.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
 		return waits{}, err
 	}
+	if j.stage == background {
+		defer r.idlers.remove(cmd.Process.Pid)
+		if err := r.idlers.add(cmd.Process.Pid); err != nil {
+			cmd.Process.Kill()
+			cmd.Wait()
+			return waits{}, err
+		}
+	}
 	tally := r.watch.begin(cmd.Process.Pid, cores)
 	if err = cmd.Wait(); err != nil {
 		err = errors.Join(err, context.Cause(ctx))
 	}
-	measured := r.watch.end(tally)
+	measured := r.watch.end(tally, cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime())
 	r.watch.killSession(cmd.Process.Pid)
 	return measured, err
 }
@@ -226,7 +236,7 @@ func (r *runner) judge(o *outcome) {
 	o.err = errors.Join(o.err, err)
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
 	if o.tests == nil {
-		if o.err != nil || strings.HasPrefix(o.name, "known/") { // A known bug's verdict is news, and fails nothing.
+		if o.err != nil {
 			o.output = lines
 		}
 		return

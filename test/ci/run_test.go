@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,7 +44,7 @@ func expect(t *testing.T, printed string, wanted map[string]bool) {
 }
 
 func TestARunGoesOnAfterAFailure(t *testing.T) {
-	broken := &job{name: "a/broken", usual: time.Hour, argv: shell(`echo why; echo said >$TMPDIR/n1.log; echo data >$TMPDIR/0006-1fde.log; exit 3`)}
+	broken := &job{name: "a/broken", usual: cost{took: time.Hour}, argv: shell(`echo why; echo said >$TMPDIR/n1.log; echo data >$TMPDIR/0006-1fde.log; exit 3`)}
 	passed, printed, logs := runJobs(t, nil, broken,
 		&job{name: "needy", argv: words("true"), needs: []*job{broken}},
 		&job{name: "absent", argv: words("no-such-program")},
@@ -63,6 +65,39 @@ func TestAJobLeavesNoProcessBehind(t *testing.T) {
 	leaver := &job{name: "leaver", argv: shell("exec 9>" + lock + "; flock 9; set -m; sleep 600 &")}
 	if passed, printed, _ := runJobs(t, nil, leaver, &job{name: "next", needs: []*job{leaver}, argv: words("flock -w 120", lock, "true")}); !passed {
 		t.Error(printed)
+	}
+}
+
+func TestTheBackgroundIsIdleAndLeavesAQuietJobsCores(t *testing.T) {
+	// The idler has a child, which says where it may run once the quiet job has begun.
+	dir := t.TempDir()
+	const await = "await() { for _ in $(seq 1200); do test -s $1 && return; sleep 0.1; done; false; }; "
+	const cores = `/usr/bin/python3 -c 'import os; print(*os.sched_getaffinity(0), sep="\n")'`
+	first := &job{name: "first", argv: shell(await + "await " + dir + "/began")}
+	quiet := &job{name: "quiet", quiet: true, needs: []*job{first}, argv: shell(await + cores + " >" + dir + "/quiet; await " + dir + "/idler")}
+	idler := &job{name: "idler", stage: background, argv: shell(await + "cd " + dir + "; (echo >began; await quiet; " + cores + " >idler) & wait $!; " +
+		"chrt -p $$ | grep SCHED_IDLE; test ! -e /proc/self/autogroup || until grep 'nice 19' /proc/self/autogroup; do test $SECONDS -lt 240; done")}
+	if runtime.NumCPU() == 1 {
+		t.Skip("it needs two cores")
+	}
+	if passed, printed, _ := runJobs(t, nil, first, quiet, idler); !passed {
+		t.Fatal(printed)
+	}
+	its, _ := os.ReadFile(dir + "/quiet")
+	others, _ := os.ReadFile(dir + "/idler")
+	if all := strings.Fields(string(others)); len(all) != runtime.NumCPU()-1 || slices.Contains(all, strings.TrimSpace(string(its))) {
+		t.Errorf("the quiet job had %q, and the background %q", its, others)
+	}
+}
+
+func TestTimesAreReadAsWritten(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "times")
+	want := map[string]cost{"a": {90 * time.Second, 1.25}}
+	if err := writeTimes(path, want); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := readTimes(path); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, %v", got, err)
 	}
 }
 

@@ -53,17 +53,3 @@ func missing(tests, lines []string) []string {
 		return strings.Contains(output, "--- PASS: "+name+" ") || strings.Contains(output, "--- SKIP: "+name+" ")
 	})
 }
-
-// causeMarks begin what a drill, the runtime or the race detector has to say, and else what a test has.
-var causeMarks = []*regexp.Regexp{regexp.MustCompile(`✗|^panic:|^fatal error:|DATA RACE`), regexp.MustCompile(`_test\.go:\d+: `)}
-
-// causes returns the few lines of a failed job's output that are likeliest to say why.
-func causes(lines []string) []string {
-	const few = 8
-	for _, mark := range causeMarks {
-		if first := slices.IndexFunc(lines, mark.MatchString); first >= 0 {
-			return lines[first:min(first+few, len(lines))]
-		}
-	}
-	return lines[max(len(lines)-few, 0):]
-}

@@ -16,7 +16,7 @@ import (
 // waits says how the machine treated a job, so that a failure shows whether it stood still.
 type waits struct {
 	cores int
-	// These are means over the job's time, in cores: at work, taken by the hypervisor, and wanted by threads that were ready to run.
+	// These are means over the job's time, in cores: at work for it, taken by the hypervisor, and wanted by its threads that were ready to run.
 	busy, stolen, queued float64
 	// io is the share of the time in which some thread on the machine waited for the disk.
 	io float64
@@ -24,6 +24,21 @@ type waits struct {
 	stall, sync time.Duration
 	// free is the least room that the disk had, in bytes.
 	free uint64
+	// stalls has every time that the host held the job up for longer than briefStall.
+	stalls []stall
+}
+
+// briefStall is a tenth of the usual lease.
+const briefStall = 100 * time.Millisecond
+
+// stall is one time that the host held a job up.
+type stall struct {
+	what       string
+	length, at time.Duration // at is when it ended, from the job's start
+}
+
+func (s stall) String() string {
+	return fmt.Sprintf("%s %dms at %.1fs", s.what, s.length.Milliseconds(), s.at.Seconds())
 }
 
 func (w waits) String() string {
@@ -47,15 +62,22 @@ type tally struct {
 	session     int
 	cores       []int
 	first       counters
-	queued      map[int]time.Duration // by thread, as last seen
+	ran, queued map[int]time.Duration // by thread, as last seen
+	stalls      []stall
 	stall, sync time.Duration
 	free        uint64
 }
 
+func (t *tally) note(what string, length time.Duration) {
+	if length > briefStall {
+		t.stalls = append(t.stalls, stall{what, length, time.Since(t.first.at)})
+	}
+}
+
 // counters are the kernel's, in seconds since it started.
 type counters struct {
-	at               time.Time
-	busy, stolen, io float64
+	at         time.Time
+	stolen, io float64
 }
 
 // startWatcher probes the disk that has this folder.
@@ -83,7 +105,14 @@ func startWatcher(dir string) (*watcher, error) {
 			}
 		})
 	}
-	every(20*time.Millisecond, func(late time.Duration) { w.each(func(t *tally) { t.stall = max(t.stall, late) }) })
+	every(20*time.Millisecond, func(late time.Duration) {
+		w.each(func(t *tally) {
+			t.stall = max(t.stall, late)
+			t.note("the runner stood still", late)
+		})
+	})
+	before, _ := proc.Stat()
+	every(500*time.Millisecond, func(time.Duration) { before = w.probeCores(before) })
 	every(200*time.Millisecond, func(time.Duration) { w.probeDisk() })
 	every(3*time.Second, func(time.Duration) { w.sampleThreads() })
 	return w, nil
@@ -109,7 +138,26 @@ func (w *watcher) probeDisk() {
 	w.probe.WriteAt([]byte{1}, 0)
 	w.probe.Sync()
 	took, free := time.Since(began), w.free()
-	w.each(func(t *tally) { t.sync, t.free = max(t.sync, took), min(t.free, free) })
+	w.each(func(t *tally) {
+		t.sync, t.free = max(t.sync, took), min(t.free, free)
+		t.note("a sync took", took)
+	})
+}
+
+// probeCores notes what the hypervisor has taken from single cores. The runner itself may stand on another, and feel nothing.
+func (w *watcher) probeCores(before procfs.Stat) procfs.Stat {
+	now, err := w.proc.Stat()
+	if err != nil {
+		return before
+	}
+	w.each(func(t *tally) {
+		most := 0.0
+		for _, core := range t.cores {
+			most = max(most, now.CPU[int64(core)].Steal-before.CPU[int64(core)].Steal)
+		}
+		t.note("a core was stolen", time.Duration(most*float64(time.Second)))
+	})
+	return now
 }
 
 // flushDisk writes out what builds and tests have left in memory. The kernel would otherwise do that amid the next stage, and delay its syncs.
@@ -121,7 +169,7 @@ func (w *watcher) free() uint64 {
 	return disk.Bavail * uint64(disk.Bsize)
 }
 
-// sampleThreads notes how long each thread has waited for a core. The kernel forgets that when a thread ends.
+// sampleThreads notes how long each thread has run, and waited for a core. The kernel forgets that when a thread ends.
 func (w *watcher) sampleThreads() {
 	watched := map[int]*tally{}
 	w.each(func(t *tally) { watched[t.session] = t })
@@ -134,6 +182,7 @@ func (w *watcher) sampleThreads() {
 		for _, thread := range threads {
 			if stat, err := thread.Schedstat(); err == nil {
 				w.mu.Lock()
+				t.ran[thread.PID] = time.Duration(stat.RunningNanoseconds)
 				t.queued[thread.PID] = time.Duration(stat.WaitingNanoseconds)
 				w.mu.Unlock()
 			}
@@ -166,9 +215,7 @@ func (w *watcher) read(cores []int) counters {
 	c := counters{at: time.Now()}
 	stat, _ := w.proc.Stat()
 	for _, core := range cores {
-		cpu := stat.CPU[int64(core)]
-		c.busy += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
-		c.stolen += cpu.Steal
+		c.stolen += stat.CPU[int64(core)].Steal
 	}
 	if pressure, _ := w.proc.PSIStatsForResource("io"); pressure.Some != nil {
 		c.io = float64(pressure.Some.Total) / 1e6
@@ -177,25 +224,28 @@ func (w *watcher) read(cores []int) counters {
 }
 
 func (w *watcher) begin(session int, cores []int) *tally {
-	t := &tally{session: session, cores: cores, first: w.read(cores), free: w.free(), queued: map[int]time.Duration{}}
+	t := &tally{session: session, cores: cores, first: w.read(cores), free: w.free(), ran: map[int]time.Duration{}, queued: map[int]time.Duration{}}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.tallies[session] = t
 	return t
 }
 
-func (w *watcher) end(t *tally) waits {
+// end takes the CPU time that the kernel reported for the job's command. That lacks any process which nobody waited for,
+// and the samples lack short ones, so the larger counts.
+func (w *watcher) end(t *tally, reported time.Duration) waits {
 	last := w.read(t.cores)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.tallies, t.session)
-	var queued time.Duration
-	for _, waited := range t.queued {
+	var ran, queued time.Duration
+	for thread, waited := range t.queued {
+		ran += t.ran[thread]
 		queued += waited
 	}
 	took := last.at.Sub(t.first.at).Seconds()
 	return waits{
-		cores: len(t.cores), stall: t.stall, sync: t.sync, free: t.free, queued: queued.Seconds() / took,
-		busy: (last.busy - t.first.busy) / took, stolen: (last.stolen - t.first.stolen) / took, io: (last.io - t.first.io) / took,
+		cores: len(t.cores), stall: t.stall, sync: t.sync, free: t.free, stalls: t.stalls, queued: queued.Seconds() / took,
+		busy: max(ran, reported).Seconds() / took, stolen: (last.stolen - t.first.stolen) / took, io: (last.io - t.first.io) / took,
 	}
 }
