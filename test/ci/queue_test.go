@@ -177,7 +177,7 @@ func TestSeedsTakeWhatTestsLeaveButNothingOfADrill(t *testing.T) {
 }
 
 func TestATestBooksCoresByItsUse(t *testing.T) {
-	for busy, want := range map[float64]time.Duration{0.5: 300, 0: 400, 1.3: 400, 2.5: 600} {
+	for busy, want := range map[float64]time.Duration{0.5: 300, 0: 400, 1.1: 400, 2.5: 600} {
 		p := &plan{machine: machine{cores: numbered(12)}}
 		for range 24 {
 			p.add(job{cores: testCores, shared: sharedCores(cost{busy: busy}), usual: cost{took: 100}})
@@ -189,6 +189,8 @@ func TestATestBooksCoresByItsUse(t *testing.T) {
 }
 
 // TestTheWholeQueue plays the project's own jobs with their usual times. With -v it tells when each stage begins.
+//
+//ci:long
 func TestTheWholeQueue(t *testing.T) {
 	t.Chdir("../..")
 	usual, err := readTimes(".ci/times")
