@@ -1,4 +1,4 @@
-# `make test` is all that a change must pass. It installs what it lacks. .ci/run adds the longer runs.
+# `make test` is the quick check, and installs what it lacks. .ci/run is all that a change must pass.
 
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
@@ -11,19 +11,19 @@ build:
 release:
 	.ci/release
 
-# test/ci says what each job runs. A test of over 10 s has the line //ci:long above it, and is left to `make test-long` and .ci/run.
+# test/ci says what each job runs. `make test` has each package's quickest tests, and `make test-long` all.
 test: tools bin/ci
 	@bin/ci -short
 
 test-long: tools bin/ci
-	@bin/ci ^long/ ^lint/darwin
+	@bin/ci ^test/ ^long/ ^lint/
 
 # The scripts of open bugs, which are expected to fail. NAMES picks some of test/known.
 known: tools
 	test/known/run $(NAMES)
 
 lint: tools bin/ci
-	@bin/ci -short ^lint/
+	@bin/ci ^lint/
 
 bin/ci:
 	go build -o $@ ./test/ci

@@ -121,10 +121,16 @@ func (p *plan) addPackage(pkg goPackage) {
 		// Many tests start a cluster, whose leases need some CPU.
 		added.argv = words([]string{root + binary}, "-test.v -test.paniconexit0 -test.timeout=30m -test.parallel", max(1, added.cores/2), filter)
 	}
+	var slow []string
+	if p.short {
+		slow = slowTests(pkg, p.usual)
+	}
 	others, short := []string{fullSizeTest}, []string{}
 	for _, t := range pkg.tests {
 		switch {
 		case t.name == fullSizeTest:
+		case slices.Contains(slow, t.name):
+			others = append(others, t.name)
 		case !t.long:
 			short = append(short, t.name)
 		default:
@@ -134,7 +140,10 @@ func (p *plan) addPackage(pkg goPackage) {
 			}
 		}
 	}
-	dealt := make([][]string, max(1, shards[pkg.dir]))
+	dealt := make([][]string, 1)
+	if len(slow) == 0 {
+		dealt = make([][]string, max(1, shards[pkg.dir]))
+	}
 	for i, test := range short {
 		dealt[i%len(dealt)] = append(dealt[i%len(dealt)], test)
 	}
@@ -144,6 +153,31 @@ func (p *plan) addPackage(pkg goPackage) {
 	}
 	// This job leaves out only what is named, so it runs examples, fuzz seeds and whatever else the listing has missed.
 	run(job{name: "test/" + name, tests: dealt[0]}, "-test.skip ^("+strings.Join(others, "|")+")$")
+}
+
+// notedTest is the least time for which a test gets a line of its own among the times.
+// A short plan has all quicker tests, and of the others the quickest of each package, up to shortBudget in all.
+const notedTest, shortBudget = time.Second, 10 * time.Second
+
+// timeName is a test's name among the times.
+func timeName(dir, test string) string {
+	return path.Join("test", strings.TrimPrefix(dir, "internal/"), test)
+}
+
+// slowTests returns the unmarked tests of a package that a short plan leaves out.
+func slowTests(pkg goPackage, usual map[string]cost) (slow []string) {
+	took := func(t goTest) time.Duration { return usual[timeName(pkg.dir, t.name)].took }
+	var spent time.Duration
+	for _, t := range slices.SortedStableFunc(slices.Values(pkg.tests), func(a, b goTest) int { return cmp.Compare(took(a), took(b)) }) {
+		if t.long {
+			continue
+		}
+		spent += took(t)
+		if spent > shortBudget {
+			slow = append(slow, t.name)
+		}
+	}
+	return slow
 }
 
 func listPackages() ([]goPackage, error) {

@@ -61,8 +61,9 @@ func (p *plan) add(j job) *job {
 	if j.quiet {
 		j.shared = 0
 	}
-	j.cores = min(j.cores, len(p.cores))
-	j.shared = min(j.shared, j.cores)
+	lacking := max(0, j.cores-len(p.cores))
+	j.cores -= lacking
+	j.shared = min(j.cores, max(0, j.shared-2*lacking)) // On a small machine it still books as much, if it can.
 	p.jobs = append(p.jobs, &j)
 	return &j
 }
@@ -105,6 +106,9 @@ func (p *plan) addLints() {
 		argv: shell(`unformatted=$(gofmt -l .); test -z "$unformatted" || { echo "run gofmt -w on:" $unformatted; exit 1; }`)})
 	p.add(job{name: "lint/scripts", cores: 1, argv: words(".ci/lint-scripts")})
 	p.add(job{name: "lint/vet", cores: 4, needs: needs, env: compiling, argv: words("go vet", checked, "./...")})
+	if p.short {
+		return // From an empty cache, the rest would take minutes.
+	}
 	p.add(job{name: "lint/staticcheck", cores: 4, needs: needs, env: compiling,
 		argv: shell(`tool=$(go tool -n staticcheck); GOFLAGS="$(go env GOFLAGS) ` + strings.Join(checked, " ") + `" "$tool" ./...`)})
 	compare := p.add(job{name: "lint/compare", cores: 4, needs: needs, env: compiling, argv: words("go -C compare vet", checked, "./...")})

@@ -21,7 +21,7 @@ const logDir = "ci-logs"
 
 func main() {
 	log.SetFlags(0)
-	short := flag.Bool("short", false, "leave out the long tests, the drills, the audit and most of the simulator")
+	short := flag.Bool("short", false, "run only the quick lints, and the quickest tests of each package")
 	list := flag.Bool("list", false, "name the jobs, with their cores, usual times and commands, and run none")
 	keep := flag.Bool("keep", false, "keep a failed job's data, and not only its logs; a drill's can take several GB")
 	flag.Usage = func() {

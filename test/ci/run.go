@@ -39,6 +39,21 @@ type outcome struct {
 	took   time.Duration
 	waits  waits
 	output []string // what to show of it
+	// testsTook has the time of each test, if the job is a package's.
+	testsTook map[string]time.Duration
+}
+
+// noteIn adds what a job has cost to the times. One that failed may have ended early, so it keeps its usual cost.
+func (o outcome) noteIn(times map[string]cost) {
+	times[o.name] = o.usual
+	if o.err == nil {
+		times[o.name] = cost{o.took, max(o.waits.busy, 0.01)}
+	}
+	for test, took := range o.testsTook {
+		if took >= notedTest {
+			times[timeName(o.dir, test)] = cost{took: took}
+		}
+	}
 }
 
 func newRunner(m machine, logs string, keepData bool, out io.Writer) (*runner, error) {
@@ -66,7 +81,7 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 	defer reminder.Stop()
 	started, times := map[*job]time.Time{}, map[string]cost{}
 	var failed []outcome
-	now := building
+	passed, now := 0, building
 	for !q.empty() {
 		for j, cores := q.start(); j != nil; j, cores = q.start() {
 			r.idlers.moveTo(q.backgroundCores())
@@ -81,8 +96,9 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 		select {
 		case o := <-ended:
 			doomed := q.end(o.job, o.err == nil)
+			o.noteIn(times)
 			if o.err == nil {
-				times[o.name] = cost{o.took, o.waits.busy}
+				passed++
 			} else if ctx.Err() == nil {
 				failed = append(failed, o)
 			}
@@ -100,12 +116,12 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 
 	r.say("the end; each job's output is in %s/", r.logs)
 	fmt.Fprint(r.out, recap(failed))
-	summary := fmt.Sprintf("%d passed, %d failed\n", len(times), len(jobs)-len(times))
+	summary := fmt.Sprintf("%d passed, %d failed\n", passed, len(jobs)-passed)
 	if err := errors.Join(writeTimes(filepath.Join(r.logs, "times"), times), os.WriteFile(filepath.Join(r.logs, "summary"), []byte(summary), 0o644)); err != nil {
 		r.say("%v", err)
 	}
 	fmt.Fprint(r.out, summary)
-	return len(times) == len(jobs)
+	return passed == len(jobs)
 }
 
 func (r *runner) sayWhatIsLeftOut(all []*job) (rest []*job) {
@@ -242,6 +258,9 @@ func (r *runner) judge(o *outcome) {
 		return
 	}
 	log := readTestLog(lines)
+	if strings.HasPrefix(o.name, "test/") && o.dir != "" {
+		o.testsTook = log.took
+	}
 	switch absent := missing(o.tests, lines); {
 	case o.err != nil:
 		o.output = log.trouble

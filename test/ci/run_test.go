@@ -90,9 +90,29 @@ func TestTheBackgroundIsIdleAndLeavesAQuietJobsCores(t *testing.T) {
 	}
 }
 
+func TestAShortPlanLeavesOutWhatARunHasFoundSlow(t *testing.T) {
+	log := readTestLog([]string{
+		"--- PASS: TestQuick (0.20s)", "--- PASS: TestSlow (7.00s)", "--- PASS: TestMiddling (4.00s)",
+		"--- PASS: TestParent (0.00s)", "    --- PASS: TestParent/a (5.00s)", "    --- PASS: TestParent/b (5.00s)",
+	})
+	times, pkg := map[string]cost{}, goPackage{dir: "internal/p"}
+	outcome{job: &job{name: "test/p-2", dir: pkg.dir}, testsTook: log.took}.noteIn(times)
+	for _, name := range strings.Fields("TestQuick TestSlow TestMiddling TestParent TestNew") {
+		pkg.tests = append(pkg.tests, goTest{name: name})
+	}
+	for short, want := range map[bool]string{true: "TestQuick TestMiddling TestNew", false: "TestQuick TestSlow TestMiddling TestParent TestNew"} {
+		p := &plan{machine: machine{cores: numbered(2)}, short: short, usual: times}
+		p.addPackage(pkg)
+		j := p.jobs[len(p.jobs)-1]
+		if got := strings.Join(j.tests, " "); got != want || strings.Contains(j.command(), "TestSlow") != short || j.shared != 0 {
+			t.Errorf("short: %t; it expects %s of %s, and shares %d cores", short, got, j.command(), j.shared)
+		}
+	}
+}
+
 func TestTimesAreReadAsWritten(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "times")
-	want := map[string]cost{"a": {90 * time.Second, 1.25}}
+	want := map[string]cost{"a": {90 * time.Second, 1.25}, "b": {took: time.Second}}
 	if err := writeTimes(path, want); err != nil {
 		t.Fatal(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // testLog is what the output of `go test -v` says.
@@ -11,15 +12,16 @@ type testLog struct {
 	skipped []string // each with its reason
 	// trouble is the output, less all that came from tests which passed.
 	trouble []string
+	took    map[string]time.Duration // by test, with its subtests
 }
 
 var (
 	testTurn    = regexp.MustCompile(`^=== (?:RUN|PAUSE|CONT|NAME) +(\S*)`)
-	testVerdict = regexp.MustCompile(`^ *--- (PASS|FAIL|SKIP): (\S+)`)
+	testVerdict = regexp.MustCompile(`^ *--- (PASS|FAIL|SKIP): (\S+)(?: \((\S+)\))?`)
 )
 
 func readTestLog(lines []string) testLog {
-	var log testLog
+	log, ofSubtests := testLog{took: map[string]time.Duration{}}, map[string]time.Duration{}
 	var speaker string
 	speakers := make([]string, len(lines))
 	passed, lastWords := map[string]bool{}, map[string]string{}
@@ -31,6 +33,12 @@ func readTestLog(lines []string) testLog {
 			name := verdict[2]
 			speakers[i], speaker = name, ""
 			passed[name] = verdict[1] == "PASS"
+			took, _ := time.ParseDuration(verdict[3])
+			test, subtest, _ := strings.Cut(name, "/")
+			if subtest != "" && !strings.Contains(subtest, "/") { // A test's own time lacks its parallel subtests.
+				ofSubtests[test] += took
+			}
+			log.took[test] = max(log.took[test], took, ofSubtests[test])
 			if verdict[1] == "SKIP" {
 				log.skipped = append(log.skipped, name+": "+lastWords[name])
 			}

@@ -43,7 +43,11 @@ func writeTimes(path string, times map[string]cost) error {
 	var text []byte
 	for _, name := range slices.Sorted(maps.Keys(times)) {
 		c := times[name]
-		text = fmt.Appendf(text, "%s %v %.2f\n", name, max(c.took.Round(time.Second), time.Second), max(c.busy, 0.01))
+		text = fmt.Appendf(text, "%s %v", name, max(c.took.Round(time.Second), time.Second))
+		if c.busy > 0 {
+			text = fmt.Appendf(text, " %.2f", c.busy)
+		}
+		text = append(text, '\n')
 	}
 	return os.WriteFile(path, text, 0o644)
 }
