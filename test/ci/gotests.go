@@ -114,12 +114,15 @@ func (p *plan) addPackage(pkg goPackage) {
 			j.stage, j.cores = background, testCores
 		case mayBeLoaded(pkg, j, p.usual[j.name]):
 			j.cores = testCores
+		case pkg.dir == "test": // Its clusters of processes have bursts that no mean shows, so it never books less than two.
+			j.cores, j.shared = testCores, min(2, sharedCores(p.usual[j.name]))
 		default:
 			j.cores, j.shared = testCores, sharedCores(p.usual[j.name])
 		}
 		added := p.add(j)
 		// Many tests start a cluster, whose leases need some CPU.
-		added.argv = words([]string{root + binary}, "-test.v -test.paniconexit0 -test.timeout=30m -test.parallel", max(1, added.cores/2), filter)
+		added.argv = words([]string{root + binary}, "-test.v -test.paniconexit0 -test.timeout", added.patience()*2/3,
+			"-test.parallel", max(1, added.cores/2), filter)
 	}
 	var slow []string
 	if p.short {

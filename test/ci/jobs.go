@@ -130,7 +130,7 @@ func (p *plan) addDeeperTests() {
 
 	// The audit checks the promises once more, from the outside and by a checker of its own. Its parts share nothing.
 	for _, part := range [][2]string{{"store", "-duration 2m -rounds 0"}, {"economy", "-duration 0 -rounds 1"}} {
-		p.add(job{name: "audit/" + part[0], cores: 6, needs: []*job{p.plain}, argv: words("go run ./test/audit -seed 1", part[1])})
+		p.add(job{name: "audit/" + part[0], cores: 6, quiet: true, needs: []*job{p.plain}, argv: words("go run ./test/audit -seed 1", part[1])})
 	}
 }
 

@@ -92,7 +92,13 @@ func printJobs(jobs []*job) {
 		if j.leftOut != "" {
 			what = "left out: " + j.leftOut
 		}
-		fmt.Printf("%-60s %2d cores %6v  %s\n", j.name, j.cores, j.usual.took, what)
+		how := fmt.Sprint(j.shared, " shared")
+		if j.stage == background {
+			how = "idle"
+		} else if j.quiet {
+			how = "quiet"
+		}
+		fmt.Printf("%-60s %2d cores %-8s %6v  %s\n", j.name, j.cores, how, j.usual.took, what)
 	}
 }
 

@@ -18,7 +18,12 @@ import (
 )
 
 // patience ends a job that hangs. A Go test ends itself before that, and says where it stood.
-const patience = 45 * time.Minute
+func (j *job) patience() time.Duration {
+	if j.stage == background {
+		return 3 * time.Hour // It may get little of a core until all else has ended.
+	}
+	return 45 * time.Minute
+}
 
 // runner carries out jobs, and tells how each went.
 type runner struct {
@@ -211,7 +216,7 @@ func (r *runner) execute(ctx context.Context, j *job, cores []int, temp string) 
 	}
 	defer log.Close()
 
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("it had not ended after %v", patience))
+	ctx, cancel := context.WithTimeoutCause(ctx, j.patience(), fmt.Errorf("it had not ended after %v", j.patience()))
 	defer cancel()
 	argv, env := words("chrt --idle 0", j.argv), []string{fmt.Sprint("GOMAXPROCS=", j.cores)}
 	if j.stage != background {
