@@ -28,7 +28,10 @@ func roomyStore(t *testing.T, disk vfs.FS) *testStore {
 
 // coldStore is a roomyStore whose chain 1 has these effects in its tables, and nothing in memory.
 func coldStore(t *testing.T, ops ...kv.Op) (*testStore, *vfs.MemFS) {
-	disk := vfs.NewCrashableMem()
+	return coldStoreOn(t, vfs.NewMem(), ops...) // A disk that can crash copies the whole log at each sync.
+}
+
+func coldStoreOn(t *testing.T, disk *vfs.MemFS, ops ...kv.Op) (*testStore, *vfs.MemFS) {
 	s := open(t, testOptions(disk))
 	s.commit(1, entry(1, ops...))
 	must(t, s.Close())
@@ -189,7 +192,7 @@ func smallKeys(bytes int) (ops []kv.Op) {
 func TestWarmLoadsSmallKeysUntilTheCacheIsFull(t *testing.T) {
 	t.Parallel()
 	ops := append([]kv.Op{put("dlarge", "", noise(0, blob.MaxInline+1))}, smallKeys(5*loadStepBytes/2)...)
-	s, disk := coldStore(t, ops...)
+	s, disk := coldStoreOn(t, vfs.NewCrashableMem(), ops...)
 	if s.Chain(1).Warm() || !s.misses(1, "d0000") || !s.misses(1, "dabsent") {
 		t.Error("the chain is warm before Warm")
 	}
@@ -385,7 +388,7 @@ func TestValuesOutlastLaterReadsOfALargeReading(t *testing.T) {
 func TestPowerCutAmidASplitWriteBack(t *testing.T) {
 	t.Parallel()
 	first := []kv.Op{put("dz", "", []byte("old")), put("t1", "", nil)}
-	s, disk := coldStore(t, first...)
+	s, disk := coldStoreOn(t, vfs.NewCrashableMem(), first...)
 	s.get(1, "da", "") // Now only dz has to be read.
 	log := []kv.Entry{entry(1, first...)}
 	log = append(log, entry(2, bulk("da", 1<<20)...))

@@ -25,7 +25,7 @@ func parsed(t *testing.T, line string) *command.Request {
 func TestAGlanceAnswersAsAReadingDoesOrSaysThatItCannot(t *testing.T) {
 	const now = kv.Timestamp(1000)
 	for _, size := range []int{3, 40, blob.MaxInline + 1} {
-		s, value, seq := roomyStore(t, vfs.NewCrashableMem()), strings.Repeat("v", size), view.Seq(0)
+		s, value, seq := roomyStore(t, vfs.NewMem()), strings.Repeat("v", size), view.Seq(0)
 		c := s.Chain(1)
 		write := func(line string, args ...any) {
 			state := c.Read()
