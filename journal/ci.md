@@ -137,3 +137,92 @@ Tests use 175 of the 390 core-minutes that they hold. Seeds at the lowest priori
 `a763cdd4` then passed all 444 jobs in 29 min 41 s. That is three whole passes in a row, each under 30 minutes, with little to spare. The aim of 25 is missed.
 
 Seeds take a fifth of all core-minutes, so we profiled the simulator. It is flat: allocation has 20%, and the planner 15%. Quicker seeds would gain little in any case, since the three lanes take ten minutes with or without them.
+
+## Using the idle cores
+
+Whole runs had grown to 42 to 50 minutes, and the aim was 25 again. **It is missed:** the model below gives 33 minutes
+where it gives 50 for the old queue. In proportion, a run of 42 minutes becomes one of 28.
+
+A review had reasoned its way to 23 minutes, from times in which 1,000 seeds took 116 s. In the next recorded run they
+took 201 to 367 s, and 208 s when we measured them on a host of the same kind. So the seeds cost 400 core-minutes, and
+not 186. Twenty-five minutes of 32 cores are 800.
+
+| Core-minutes, from the recorded times | Held before | Booked now | In use |
+|---|--:|--:|--:|
+| Builds and lints | 53 | 53 | Taken as all |
+| Tests | 645 | 448, and 88 for the audit and the tests of drills | Taken as 45%, as measured earlier |
+| Drills | 298 | 249 | About half, and nothing else may use the rest |
+| Scripts of open bugs | 79 | 0 | |
+| Seeds | 400 | 0 | 400 |
+
+### What each step gains
+
+These are **modelled,** each on top of the last: `TestTheWholeQueue` plays the real queue on a made-up clock with
+`.ci/times`. A job with no recorded time counts a minute. The model assumes that a neighbour slows nobody, which flatters
+it: a virtual core may share a real one, and most jobs of seeds took either about 205 s or about 270.
+
+| Step | Minutes | Gain |
+|---|--:|--:|
+| The old queue | 49:38 | |
+| The scripts of open bugs move to `make known` | 47:06 | 2:32 |
+| Seeds run at idle priority, on every core that no drill has. The last third come in jobs of 250 | 37:13 | 9:53 |
+| So do the tests of six packages that no delay can fail | 35:21 | 1:52 |
+| Light tests share two of their three cores | 35:49 | None alone: the seeds are now left waiting for the last three drills |
+| Those three drills get 16 cores in place of 32, and seeds the rest | 33:30 | 1:51 with the step before |
+| `TestUnreadWritesMatchAModel` takes 21 s in place of 321 (measured) | 33:23 | 0:07 |
+
+**Two bounds now meet at 33 minutes.** With no seeds at all, the four stages still take 33:31. With every test sharing,
+the stages take 30:45 and the seeds still end at 33:22. So neither a better order nor cheaper seeds gains anything alone.
+If tests use 70% of their cores, and not 45%, the run takes 37 minutes. Each job's busy cores are now recorded, so the
+next whole run will tell. To reach 25, a quarter of the work must go, or move to a second machine.
+
+### Idle priority is not idle in a session of its own
+
+Each job has a session, so that its processes can be found. With `sched_autogroup_enabled`, the kernel divides a core
+among sessions first, and only then looks at a thread's policy. We measured a busy loop beside an ordinary process, on one core:
+
+| The loop | The other's share | Its wake-ups were late by, p99 |
+|---|--:|--:|
+| `SCHED_IDLE`, in a session of its own | **50.0%** | 4.6 ms |
+| The same, with 19 written to `/proc/PID/autogroup` | 98.4% | 0.26 ms |
+| `SCHED_IDLE`, in the same session | 99.4% | 0.09 ms |
+
+So `chrt --idle` alone would have halved the tests' cores. The runner lowers the session too. It does not pin seeds
+to single cores, but moves them all whenever a drill starts or ends, so none is stranded behind a long drill.
+
+### Sharing cores
+
+The first rule let every unmarked test share two of its three cores. We ran eight long tests two at a time on three
+cores, which is harsher, while other builds brought the load average to 58. Seven passed, in up to 2.5 times their usual
+time. `TestRealPacketLoss` failed: managers' commits took 500 ms, and status called a member failed while the test watched.
+So a long test of `test/`, or any that takes over 45 s, shares nothing until it is measured to need less than one core.
+In the model that caution costs 8 s, since the seeds use what it leaves. Other tests keep at least two cores until they are
+measured, and they have passed on two before.
+
+### Not taken
+
+| Option | Why not |
+|---|---|
+| Drills beside the tests | It shortens only the stages, and the work still takes 33 minutes. A test's writes would delay the syncs of a drill |
+| Tests on tmpfs | It was only a way to let drills run beside them. Races would lose the window of a real sync |
+| A fourth lane | It too shortens only the stages |
+| Seeds built with their own profile, `GOAMD64=v3` and Go's size-specialized allocator | 64 seeds took 15.2 s against 15.3, with the same results (measured side by side) |
+| Fewer lookups in `kv.Memory.Apply`, which has 8% of the profile | 16.0 s against 15.3, which is noise |
+| A smaller heap, or huge pages, for seeds | 32 seeds took 6.7 s of user time with 1 GiB, 7.0 s with 128 MiB, and 6.5 s with huge pages |
+| The tests of `chain` without the race detector | They start no goroutine, but the package uses `unsafe`, and `-race` also checks pointers |
+
+### A disk in memory that copied its files
+
+`TestUnreadWritesMatchAModel` was the longest test. Its profile had 87% in one `memmove`: Pebble's crashable disk in
+memory copies a whole file at each sync, and the race detector checks every byte. The test never crashes its disk, and
+only two of the 28 callers of `coldStore` do. The others now get a plain disk in memory. The store's tests that do crash
+still pay that price, and a disk that copied only what has changed is the next thing to try there.
+
+### `make test`
+
+It took 63 minutes on three busy cores, and should take 15 on two quiet ones. From an empty cache we measured, in
+core-seconds on a busy host: 42 for the runner, 555 for the build with the race detector, 454 for the tests' binaries,
+and 58 for `go vet`. That is about nine minutes on two cores, before any test. So `make test` drops staticcheck and the
+comparison, and takes from each package the tests of under a second, and the quickest others up to 10 s in all. It knows
+them from `.ci/times`, so nobody marks them. They run just as in `.ci/run`, which a build without the race detector
+would not ensure. **The whole was not measured.**

@@ -27,6 +27,9 @@ func play(t *testing.T, jobs []*job, cores []int, fails func(*job) bool) (order 
 				t.Fatalf("%s started for the second time, or before what it needs", j.name)
 			}
 			order, given[j], left[j] = append(order, j), its, float64(j.usual.took)
+			if j.stage == background && j.usual.busy > 0 { // It was measured while others held it back.
+				left[j] *= j.usual.busy / float64(j.cores)
+			}
 			checkNeighbours(t, j, given, cores, q.backgroundCores())
 		}
 		if q.stage() != stage && testing.Verbose() && len(jobs) > 100 {
