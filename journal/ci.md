@@ -190,6 +190,10 @@ among sessions first, and only then looks at a thread's policy. We measured a bu
 So `chrt --idle` alone would have halved the tests' cores. The runner lowers the session too. It does not pin seeds
 to single cores, but moves them all whenever a drill starts or ends, so none is stranded behind a long drill.
 
+In one real run on three cores, `TestRealPacketLoss` passed in 69 s beside three idle jobs, where it usually takes 63.
+Four of the six idle packages now also run without the race detector, since their tests share nothing between goroutines.
+`TestEveryChain` then took 160 core-seconds, and had held three cores for 224 s. The model does not count that gain.
+
 ### Sharing cores
 
 The first rule let every unmarked test share two of its three cores. We ran eight long tests two at a time on three

@@ -15,7 +15,7 @@ import (
 
 // waits says how the machine treated a job, so that a failure shows whether it stood still.
 type waits struct {
-	cores int
+	cores int // 0 for the background
 	// These are means over the job's time, in cores: at work for it, taken by the hypervisor, and wanted by its threads that were ready to run.
 	busy, stolen, queued float64
 	// io is the share of the time in which some thread on the machine waited for the disk.
@@ -42,8 +42,12 @@ func (s stall) String() string {
 }
 
 func (w waits) String() string {
-	return fmt.Sprintf("%2d cores: busy %4.1f, queued %4.1f, stolen %.2f; io %2.0f%%, stall %dms, sync %dms, free %dG",
-		w.cores, w.busy, w.queued, w.stolen, 100*w.io, w.stall.Milliseconds(), w.sync.Milliseconds(), w.free>>30)
+	cores := fmt.Sprintf("%2d cores", w.cores)
+	if w.cores == 0 {
+		cores = "    idle"
+	}
+	return fmt.Sprintf("%s: busy %4.1f, queued %4.1f, stolen %.2f; io %2.0f%%, stall %dms, sync %dms, free %dG",
+		cores, w.busy, w.queued, w.stolen, 100*w.io, w.stall.Milliseconds(), w.sync.Milliseconds(), w.free>>30)
 }
 
 // watcher measures the waits of the jobs that run. What the kernel does not tell counts as zero.
