@@ -31,6 +31,7 @@ type restoreCommand struct {
 	Parallel  int            `default:"4" help:"Chains to fill at a time."`
 	Partial   bool           `help:"Accept a partial backup, and leave the chains that it lacks sealed. With --tag or --chain, accept an incomplete list of transfers, and open the chain though others are lost. The exit code is then 3."`
 	Empty     []view.ChainID `xor:"part" placeholder:"N" help:"With --partial, have these chains, which the backup lacks, serve as empty ones. Their TXNs' request IDs can then be applied again."`
+	replacedFlags
 }
 
 func (c *restoreCommand) Help() string {
@@ -123,7 +124,7 @@ func (c *restoreCommand) restorePart(ctx context.Context) error {
 				fmt.Printf("Should this run be interrupted, run it again with --to %s, since a newer cut may hide transfers.\n", m.CutAt.UTC().Format(time.RFC3339Nano))
 			}
 		}
-		return backup.RestoreTag(ctx, o, c.Location, c.Tag)
+		return c.restoreTag(ctx, o)
 	})
 	if err != nil {
 		return err

@@ -23,6 +23,7 @@ import (
 // Load is Run for the JSON lines of an export, in place of o.Source. It writes nothing unless it can make sense of them all.
 func Load(ctx context.Context, o Options, lines io.Reader) (*Result, error) {
 	o.setDefaults()
+	defer o.replaced.close()
 	j, err := o.job(ctx)
 	if err != nil {
 		return nil, err
@@ -90,6 +91,10 @@ func spoolLines(ctx context.Context, lines io.Reader, sorted *spool) error {
 			return badLine(number, err)
 		}
 		words := []string{strings.ToUpper(string(line[0]))}
+		if words[0] == "PENDING" {
+			return badLine(number, fmt.Errorf("the transfer %.100q was under way, so its goods are in no key; restore the backup, "+
+				"which finishes it, or export one that was taken with the writers stopped", line[2]))
+		}
 		for _, word := range line[2:] {
 			words = append(words, string(word))
 		}
