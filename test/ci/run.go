@@ -18,7 +18,12 @@ import (
 )
 
 // patience ends a job that hangs. A Go test ends itself before that, and says where it stood.
-const patience = 45 * time.Minute
+func (j *job) patience() time.Duration {
+	if j.stage == background {
+		return 3 * time.Hour // It may get little of a core until all else has ended.
+	}
+	return 45 * time.Minute
+}
 
 // runner carries out jobs, and tells how each went.
 type runner struct {
@@ -27,6 +32,7 @@ type runner struct {
 	scratch  string // a folder that has each job's temporary folder
 	keepData bool
 	watch    *watcher
+	idlers   idlers
 	out      io.Writer
 	began    time.Time
 }
@@ -38,6 +44,21 @@ type outcome struct {
 	took   time.Duration
 	waits  waits
 	output []string // what to show of it
+	// testsTook has the time of each test, if the job is a package's.
+	testsTook map[string]time.Duration
+}
+
+// noteIn adds what a job has cost to the times. One that failed may have ended early, so it keeps its usual cost.
+func (o outcome) noteIn(times map[string]cost) {
+	times[o.name] = o.usual
+	if o.err == nil {
+		times[o.name] = cost{o.took, max(o.waits.busy, 0.01)}
+	}
+	for test, took := range o.testsTook {
+		if took >= notedTest {
+			times[timeName(o.dir, test)] = cost{took: took}
+		}
+	}
 }
 
 func newRunner(m machine, logs string, keepData bool, out io.Writer) (*runner, error) {
@@ -49,7 +70,7 @@ func newRunner(m machine, logs string, keepData bool, out io.Writer) (*runner, e
 		return nil, err
 	}
 	watch, err := startWatcher(scratch)
-	return &runner{machine: m, logs: logs, scratch: scratch, keepData: keepData, watch: watch, out: out, began: time.Now()}, err
+	return &runner{machine: m, logs: logs, scratch: scratch, keepData: keepData, watch: watch, idlers: idlers{watch: watch}, out: out, began: time.Now()}, err
 }
 
 func (r *runner) close() {
@@ -63,23 +84,26 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 	q, ended := newQueue(jobs, r.cores), make(chan outcome)
 	reminder := time.NewTicker(time.Minute)
 	defer reminder.Stop()
-	started, times := map[*job]time.Time{}, map[string]time.Duration{}
+	started, times := map[*job]time.Time{}, map[string]cost{}
 	var failed []outcome
-	now := building
+	passed, now := 0, building
 	for !q.empty() {
 		for j, cores := q.start(); j != nil; j, cores = q.start() {
-			if j.stage == alone || j.stage > now && j.stage != anytime {
+			r.idlers.moveTo(q.backgroundCores())
+			if j.stage == alone || j.stage > now && j.stage != background {
 				now = j.stage
 				r.watch.flushDisk()
 			}
 			started[j] = time.Now()
 			go func() { ended <- r.run(ctx, j, cores) }()
 		}
+		r.idlers.moveTo(q.backgroundCores())
 		select {
 		case o := <-ended:
 			doomed := q.end(o.job, o.err == nil)
+			o.noteIn(times)
 			if o.err == nil {
-				times[o.name] = o.took
+				passed++
 			} else if ctx.Err() == nil {
 				failed = append(failed, o)
 			}
@@ -88,26 +112,21 @@ func (r *runner) runAll(ctx context.Context, all []*job) bool {
 			}
 		case <-reminder.C:
 			for j := range q.running {
-				if took := time.Since(started[j]); took > 2*j.usual+3*time.Minute {
+				if took := time.Since(started[j]); took > 2*j.usual.took+3*time.Minute && (j.stage != background || q.stage() == background) {
 					r.say("still running after %v: %s; see %s", took.Round(time.Second), j.name, r.logOf(j))
 				}
 			}
 		}
 	}
 
-	for _, o := range failed { // A service may keep only the end of the output.
-		fmt.Fprintf(r.out, "failed: %s\n      %.200s; %v\n", o.name, o.err, o.waits)
-		for _, line := range causes(o.output) {
-			fmt.Fprintf(r.out, "      | %.200s\n", strings.TrimSpace(line))
-		}
-	}
 	r.say("the end; each job's output is in %s/", r.logs)
-	summary := fmt.Sprintf("%d passed, %d failed\n", len(times), len(jobs)-len(times))
+	fmt.Fprint(r.out, recap(failed))
+	summary := fmt.Sprintf("%d passed, %d failed\n", passed, len(jobs)-passed)
 	if err := errors.Join(writeTimes(filepath.Join(r.logs, "times"), times), os.WriteFile(filepath.Join(r.logs, "summary"), []byte(summary), 0o644)); err != nil {
 		r.say("%v", err)
 	}
 	fmt.Fprint(r.out, summary)
-	return len(times) == len(jobs)
+	return passed == len(jobs)
 }
 
 func (r *runner) sayWhatIsLeftOut(all []*job) (rest []*job) {
@@ -197,25 +216,37 @@ func (r *runner) execute(ctx context.Context, j *job, cores []int, temp string) 
 	}
 	defer log.Close()
 
-	var list []string
-	for _, core := range cores {
-		list = append(list, strconv.Itoa(core))
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("it had not ended after %v", patience))
+	ctx, cancel := context.WithTimeoutCause(ctx, j.patience(), fmt.Errorf("it had not ended after %v", j.patience()))
 	defer cancel()
-	cmd := exec.CommandContext(ctx, "taskset", append([]string{"-c", strings.Join(list, ",")}, j.argv...)...)
+	argv, env := words("chrt --idle 0", j.argv), []string{fmt.Sprint("GOMAXPROCS=", j.cores)}
+	if j.stage != background {
+		var list []string
+		for _, core := range cores {
+			list = append(list, strconv.Itoa(core))
+		}
+		argv, env = words("taskset -c", strings.Join(list, ","), j.argv), nil
+	}
+	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = j.dir, log, log
-	cmd.Env = slices.Concat(cmd.Environ(), j.env, []string{"TMPDIR=" + temp})
+	cmd.Env = slices.Concat(cmd.Environ(), env, j.env, []string{"TMPDIR=" + temp})
 	// The session tells the job's processes from all others, though a cluster's have process groups of their own.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
 		return waits{}, err
 	}
+	if j.stage == background {
+		defer r.idlers.remove(cmd.Process.Pid)
+		if err := r.idlers.add(cmd.Process.Pid); err != nil {
+			cmd.Process.Kill()
+			cmd.Wait()
+			return waits{}, err
+		}
+	}
 	tally := r.watch.begin(cmd.Process.Pid, cores)
 	if err = cmd.Wait(); err != nil {
 		err = errors.Join(err, context.Cause(ctx))
 	}
-	measured := r.watch.end(tally)
+	measured := r.watch.end(tally, cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime())
 	r.watch.killSession(cmd.Process.Pid)
 	return measured, err
 }
@@ -226,12 +257,15 @@ func (r *runner) judge(o *outcome) {
 	o.err = errors.Join(o.err, err)
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
 	if o.tests == nil {
-		if o.err != nil || strings.HasPrefix(o.name, "known/") { // A known bug's verdict is news, and fails nothing.
+		if o.err != nil {
 			o.output = lines
 		}
 		return
 	}
 	log := readTestLog(lines)
+	if strings.HasPrefix(o.name, "test/") && o.dir != "" {
+		o.testsTook = log.took
+	}
 	switch absent := missing(o.tests, lines); {
 	case o.err != nil:
 		o.output = log.trouble
