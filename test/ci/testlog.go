@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // testLog is what the output of `go test -v` says.
@@ -11,15 +12,16 @@ type testLog struct {
 	skipped []string // each with its reason
 	// trouble is the output, less all that came from tests which passed.
 	trouble []string
+	took    map[string]time.Duration // by test, with its subtests
 }
 
 var (
 	testTurn    = regexp.MustCompile(`^=== (?:RUN|PAUSE|CONT|NAME) +(\S*)`)
-	testVerdict = regexp.MustCompile(`^ *--- (PASS|FAIL|SKIP): (\S+)`)
+	testVerdict = regexp.MustCompile(`^ *--- (PASS|FAIL|SKIP): (\S+)(?: \((\S+)\))?`)
 )
 
 func readTestLog(lines []string) testLog {
-	var log testLog
+	log, ofSubtests := testLog{took: map[string]time.Duration{}}, map[string]time.Duration{}
 	var speaker string
 	speakers := make([]string, len(lines))
 	passed, lastWords := map[string]bool{}, map[string]string{}
@@ -31,6 +33,12 @@ func readTestLog(lines []string) testLog {
 			name := verdict[2]
 			speakers[i], speaker = name, ""
 			passed[name] = verdict[1] == "PASS"
+			took, _ := time.ParseDuration(verdict[3])
+			test, subtest, _ := strings.Cut(name, "/")
+			if subtest != "" && !strings.Contains(subtest, "/") { // A test's own time lacks its parallel subtests.
+				ofSubtests[test] += took
+			}
+			log.took[test] = max(log.took[test], took, ofSubtests[test])
 			if verdict[1] == "SKIP" {
 				log.skipped = append(log.skipped, name+": "+lastWords[name])
 			}
@@ -52,18 +60,4 @@ func missing(tests, lines []string) []string {
 	return slices.DeleteFunc(slices.Clone(tests), func(name string) bool {
 		return strings.Contains(output, "--- PASS: "+name+" ") || strings.Contains(output, "--- SKIP: "+name+" ")
 	})
-}
-
-// causeMarks begin what a drill, the runtime or the race detector has to say, and else what a test has.
-var causeMarks = []*regexp.Regexp{regexp.MustCompile(`✗|^panic:|^fatal error:|DATA RACE`), regexp.MustCompile(`_test\.go:\d+: `)}
-
-// causes returns the few lines of a failed job's output that are likeliest to say why.
-func causes(lines []string) []string {
-	const few = 8
-	for _, mark := range causeMarks {
-		if first := slices.IndexFunc(lines, mark.MatchString); first >= 0 {
-			return lines[first:min(first+few, len(lines))]
-		}
-	}
-	return lines[max(len(lines)-few, 0):]
 }

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -72,22 +73,18 @@ func splitSinceBackup(t *testing.T, transfers ...*client.Transfer) (s *shop, dir
 	return s, dir
 }
 
-// B10. Chain 1 is sealed, and so neither lost nor restored, when chain 0's restore reads it.
+// B10. Only the two lost chains knew of the transfer, and its away half has moved to a third.
 //
 //ci:long
 func TestChainsThatAreLostTogetherPayNoTransferTwice(t *testing.T) {
 	sent := gift("sent", bobs, anns, 10)
 	s, dir := splitSinceBackup(t, sent)
 	s.loseOnly(0, 1)
-	s.expectExit(3, "stays SEALED", "restore", dir, "--chain=1")
-	ctx := clustertest.Context(t)
-	_, err := s.Await(ctx, func(s *control.Status) bool { return s.Chain(1).Health == "restoring" })
-	must(t, err)
-	s.expectExit(1, "give --partial; nothing was changed", "restore", dir, "--chain=0")
-	s.expectExit(3, "home in slots 0-8191, and its other tag in slots 12288-16383", "restore", dir, "--chain=0", "--partial")
+	s.expectExit(1, "give --partial; nothing was changed", "restore", dir, "--chain=0,1")
+	s.expectExit(3, "home in slots [0-8191]", "restore", dir, "--chain=0,1", "--partial")
 
 	s.expectIDLost(sent)
-	must(t, s.store.Transfer(ctx, gift("outside the blind spot", bobs, dans, 1)))
+	s.expectIDLost(gift("sent", bobs, dans, 10))
 	s.expectNumber(anns, 110)
 }
 
@@ -140,9 +137,7 @@ func TestATransferThatLeftNoTraceIsNotPaidTwice(t *testing.T) {
 
 	ctx = clustertest.Context(t)
 	s.expectIDLost(sent)
-	eventually(t, "a transfer is taken before its UUIDv7 is too old", func() bool {
-		return s.store.StartTransfer(ctx, client.NewTransfer(bobs).Give(bobs, "{a}tips", 1)) == nil
-	})
+	s.expectIDLost(client.NewTransfer(bobs).Give(bobs, "{a}tips", 1))
 	must(t, s.store.Transfer(ctx, gift("from a home that was not lost", anns, bobs, 1)))
 	s.reshape(4, func() {})
 	s.expectIDLost(gift("from a home that has moved", "{c}coins", anns, 1))
@@ -153,17 +148,31 @@ func TestATransferThatLeftNoTraceIsNotPaidTwice(t *testing.T) {
 	s.expectNumber(anns, 10-1+5)
 }
 
-// B10
-func TestAChainThatDidNotWaitForAnotherPaysNoTransferTwice(t *testing.T) {
-	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6})
+// B10. No waiting brings back a feed that has run out, so --partial must get past it.
+//
+//ci:long
+func TestAFastIDPaysOnceThoughTheFeedThatHadItHasRunOut(t *testing.T) {
+	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, cluster.Config{Nodes: 6, Prepare: func(p *cluster.Process) {
+		if p.Role == cluster.Node {
+			p.Argv = append(p.Argv, "--feed-retention=2s")
+		}
+	}})
 	ann, bob := s.on(lost, 0, "coins"), s.on(other, 0, "coins")
 	s.commit(client.NewTxn().Set(ann, "100"))
 	_, err := backup.Take(ctx, s.options(), dir)
-	sent := gift("sent", ann, bob, 10)
+	ahead := time.Now().Add(time.Hour).UnixMilli()
+	sent := gift(fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ahead>>16, ahead&0xffff), ann, bob, 10)
 	must(t, errors.Join(err, s.store.Transfer(ctx, sent)))
-	mount := s.loseAllButKeepDisks()
-	s.expectExit(3, "until those are restored from this archive", "restore", dir, "--chain=0", "--partial")
-	mount()
+	afterGift, err := backup.Take(ctx, s.options(), t.TempDir())
+	must(t, err)
+	eventually(t, "neither the feed nor the log has the gift", func() bool {
+		s.commit(client.NewTxn().IncrBy(s.on(other, 1, "ticks"), 1))
+		s.picket("purge")
+		return backup.FellOff(ctx, s.options(), other, afterGift)
+	})
+	s.loseChain()
+	s.expectExit(1, "give --partial; nothing was changed", "restore", dir, "--chain=0")
+	s.expectExit(3, "0 transfers cross", "restore", dir, "--chain=0", "--partial")
 	s.expectIDLost(sent)
 	s.expectNumber(bob, 10)
 }
