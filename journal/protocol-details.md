@@ -98,11 +98,12 @@ three leases of unbroken silence. A new leader gives such a node one lease to ma
 
 - A node complains of a peer that is silent or slow (a slow disk, or late answers). It also complains of a *lossy* link: by the kernel's count, one that has lost
   2% of its packets over the last eight leases, and some in three of them. Loss is held against both ends.
+  A node that is in no view is judged for loss against the members of the chains that it follows.
 - A node is *quarantined* when most of its peers are *sound* and complain of it, or have found it silent in the last ten leases. A peer is sound unless it is
   quarantined, or most of its own links have had any complaint, from either end, in that time. So when everything is bad, nobody is to blame.
 - A call of "slow" counts once it has stood for a lease, or for ten in a large cluster (C6), or for 60 if the node is short of CPU or loading its keys.
 - A silence that few share, such as a cut link, must stand for a lease and a half between nodes that both report. The end that all the bad links have in
-  common is then quarantined, or, of a lone link, the end that is short of CPU or has the worse record. A link that is only slow or lossy costs neither end its place.
+  common is then quarantined, or, of a lone link, the end that has dropped packets on more links in the last two leases, or else is short of CPU, or else has the worse record. A link that is only slow or lossy costs neither end its place.
 - While half of a node's peers are short of CPU, as in M2, it is quarantined only for loss, or if it has stopped reporting.
 - Nodes that run are quarantined on at most a fifth of the machines, rounded up. Beyond that, only M2 removes members.
 - A disk *hangs* once a write or a read has waited five leases for it, or ten in a large cluster, and at least 5 s. Its node then joins no chain, and leaves each one

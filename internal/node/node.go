@@ -261,7 +261,8 @@ func (n *node) report() view.NodeReport {
 	}
 	n.reportStored(&report, n.cluster.Load().unstarted())
 	at := now()
-	report.Lossy, report.Undecided = n.lossyLinks(at), n.scrubs.undecided()
+	report.Undecided = n.scrubs.undecided()
+	n.reportLosses(&report, at)
 	for r := range n.replicas() {
 		floor := r.disk.Scar().Floor
 		r.step(func(logic *chain.Replica) {

@@ -42,6 +42,8 @@ type NodeReport struct {
 	StallsInReads bool `json:"stalls_in_reads,omitempty"`
 	// Lossy lists the nodes to which its packets are being lost (M6).
 	Lossy []string `json:"lossy,omitempty"`
+	// Dropping lists the nodes to which it has lost packets in the last two leases. That is no complaint, but tells the ends of a silent link apart.
+	Dropping []string `json:"dropping,omitempty"`
 	// RoundTrips has, for each other region, how long its asks take to be answered from there (M9).
 	RoundTrips map[string]time.Duration `json:"round_trips,omitempty"`
 	// Undecided lists the chains whose replicas its scrub has found to differ, with no majority (D7).

@@ -14,41 +14,44 @@ const (
 	lossWindow   = 8
 	lossySamples = 3
 	lossyOneIn   = 50
+	// A link is dropping packets if it has lost as large a share in its last few samples, however briefly.
+	droppingSamples = 2
 )
 
 // LossMeter finds the links that lose packets (M6). It is not safe for concurrent use. The zero value is ready.
 type LossMeter struct {
 	counted map[net.Conn]transport.Segments // at the last sample
-	windows map[string]*[lossWindow]sample  // by node
+	windows map[string]*[lossWindow]Packets // by node
 	samples int
 }
 
-// sample is signed, since a retransmission may be counted in one, and turn out to be needless in the next.
-type sample struct{ sent, lost int32 }
+// Packets is one sample of a link. It is signed, since a retransmission may be counted in one, and turn out to be needless in the next.
+type Packets struct{ Sent, Lost int32 }
 
 // Sample is called once a lease. It returns the nodes to which the mesh's packets are being lost, sorted.
 func (l *LossMeter) Sample(m *Mesh) (lossy []string) {
-	counted, latest := map[net.Conn]transport.Segments{}, map[string]sample{}
+	counted, latest := map[net.Conn]transport.Segments{}, map[string]Packets{}
 	for node, to := range *m.peers.Load() {
 		for _, conn := range []net.Conn{to.leases.connection(), to.rest.connection()} {
 			if now, ok := transport.SegmentsOf(conn); ok {
 				before, s := l.counted[conn], latest[node]
 				counted[conn] = now
-				latest[node] = sample{s.sent + int32(now.Sent-before.Sent), s.lost + int32(now.Lost-before.Lost)}
+				latest[node] = Packets{s.Sent + int32(now.Sent-before.Sent), s.Lost + int32(now.Lost-before.Lost)}
 			}
 		}
 	}
 	l.counted = counted
-	return l.record(latest)
+	return l.Record(latest)
 }
 
-func (l *LossMeter) record(latest map[string]sample) (lossy []string) {
+// Record is Sample for a caller that has counted the packets itself, by node.
+func (l *LossMeter) Record(latest map[string]Packets) (lossy []string) {
 	if l.windows == nil {
-		l.windows = map[string]*[lossWindow]sample{}
+		l.windows = map[string]*[lossWindow]Packets{}
 	}
 	for node := range latest {
 		if l.windows[node] == nil {
-			l.windows[node] = new([lossWindow]sample)
+			l.windows[node] = new([lossWindow]Packets)
 		}
 	}
 	l.samples++
@@ -56,8 +59,8 @@ func (l *LossMeter) record(latest map[string]sample) (lossy []string) {
 		window[l.samples%lossWindow] = latest[node]
 		var sent, lost, withLoss int
 		for _, s := range window {
-			sent, lost = sent+int(s.sent), lost+int(s.lost)
-			if s.lost > 0 {
+			sent, lost = sent+int(s.Sent), lost+int(s.Lost)
+			if s.Lost > 0 {
 				withLoss++
 			}
 		}
@@ -69,4 +72,20 @@ func (l *LossMeter) record(latest map[string]sample) (lossy []string) {
 	}
 	slices.Sort(lossy)
 	return lossy
+}
+
+// Dropping returns the nodes to which packets have just been lost, sorted. It shows a loss two samples before that counts as lasting.
+func (l *LossMeter) Dropping() (nodes []string) {
+	for node, window := range l.windows {
+		var sent, lost int
+		for age := range droppingSamples {
+			s := window[(l.samples+lossWindow-age)%lossWindow]
+			sent, lost = sent+int(s.Sent), lost+int(s.Lost)
+		}
+		if lost > 0 && lost*lossyOneIn >= sent {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
 }

@@ -19,10 +19,23 @@ func TestLossMeter(t *testing.T) {
 		var meter LossMeter
 		var lossy []string
 		for _, lost := range test.lost {
-			lossy = meter.record(map[string]sample{"a": {test.sent, lost}, "b": {sent: test.sent}})
+			lossy = meter.Record(map[string]Packets{"a": {test.sent, lost}, "b": {Sent: test.sent}})
 		}
 		if test.lossy != (len(lossy) > 0) || len(lossy) > 1 {
 			t.Errorf("%s: %v", test.name, lossy)
+		}
+	}
+}
+
+func TestDroppingShowsAtOnceAndFadesSoon(t *testing.T) {
+	var meter LossMeter
+	for i, step := range []struct {
+		lost     int32
+		dropping bool
+	}{{0, false}, {10, false}, {0, false}, {150, true}, {0, true}, {0, false}} {
+		meter.Record(map[string]Packets{"a": {1000, step.lost}, "b": {Sent: 1000}})
+		if got := meter.Dropping(); step.dropping != (len(got) > 0) || len(got) > 1 {
+			t.Errorf("after sample %d: %v", i, got)
 		}
 	}
 }

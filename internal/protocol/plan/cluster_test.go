@@ -41,7 +41,7 @@ type fakeNode struct {
 	dead, mute, leaving bool
 	slow, behind, busy  bool
 	promised            bool // to members that a view leaves out, so that none opens with it (L3)
-	lossy               []string
+	lossy, dropping     []string
 	findsSlow           []string // whatever the others find
 	process, stalls     uint64
 	loading, warm       bool
@@ -168,6 +168,7 @@ func (c *cluster) report() {
 		}
 		report := &view.NodeReport{Node: n.info, Process: n.process, Stalls: n.stalls, Leaving: n.leaving, Busy: n.busy, Scanning: n.scanning, Lossy: n.lossy,
 			Ended: n.ended, Restored: n.restored, BeganEmpty: n.beganEmpty, Loading: n.loading, CopyTime: c.weight, Undecided: n.undecided}
+		report.Dropping = n.dropping
 		if report.Room = c.roomOf(n); !n.hungAt.IsZero() {
 			report.DiskStall, report.StallsInReads = c.now.Sub(n.hungAt).Truncate(time.Second), n.hungInReads
 		}

@@ -70,6 +70,7 @@ func (p *planner) gatherComplaints() {
 			}
 		}
 	}
+	p.meetOutsiders()
 	for _, n := range p.nodes {
 		n.troubled = n.mostOfItsPeers(without(n.peers, func(peer *node) bool { return !p.latelyBad(n, peer) && !p.latelyBad(peer, n) }))
 		for _, peer := range n.peers {
@@ -77,6 +78,26 @@ func (p *planner) gatherComplaints() {
 				since := n.episode(peer, Lossy).began
 				p.file(complaint{n, peer, Lossy, since}, filed)
 				p.file(complaint{peer, n, Lossy, since}, filed)
+			}
+		}
+	}
+}
+
+// meetOutsiders gives peers to a node that loses packets and is in no view: the members of the chains that it follows.
+// M2 may have removed it for one stall before M6 could judge it, and its bad links then keep it from joining again.
+func (p *planner) meetOutsiders() {
+	for _, n := range p.nodes {
+		if len(n.peers) > 0 || n.Quarantined || len(n.lossyLinks()) == 0 {
+			continue
+		}
+		for _, c := range p.chains {
+			if !c.hasLearner(n) {
+				continue
+			}
+			for _, m := range c.members {
+				if m.node != n && !m.node.Quarantined && !slices.Contains(n.peers, m.node) {
+					n.peers = append(n.peers, m.node)
+				}
 			}
 		}
 	}
@@ -255,8 +276,8 @@ func (k complaint) otherThan(n *node) *node {
 }
 
 // isWorstEnd reports whether the node is the one to give up for these links: none of the
-// other ends has trouble with anyone else. Of the two ends of a lone link, it is the one that is
-// short of CPU or has the worse record, so that every chain gives up the same end, and the same one next time.
+// other ends has trouble with anyone else. Of the two ends of a lone link, it is the one that drops packets
+// on more of its links, or else is short of CPU, or else has the worse record, so that every chain gives up the same end, and the same one next time.
 func (p *planner) isWorstEnd(n *node, ends []*node, accusers map[*node][]*node) bool {
 	for _, end := range ends {
 		if slices.ContainsFunc(slices.Concat(end.made, end.received), func(k complaint) bool { return k.otherThan(end) != n }) {
@@ -264,11 +285,21 @@ func (p *planner) isWorstEnd(n *node, ends []*node, accusers map[*node][]*node) 
 		}
 	}
 	other := ends[0]
+	if len(ends) == 1 && n.droppingLinks() != other.droppingLinks() {
+		return n.droppingLinks() > other.droppingLinks()
+	}
 	if len(ends) == 1 && p.busy(n) != p.busy(other) {
 		return p.busy(n)
 	}
 	return len(ends) > 1 || cmp.Or(cmp.Compare(len(accusers[n]), len(accusers[other])),
 		cmp.Compare(p.strikes(n), p.strikes(other)), cmp.Compare(n.Name, other.Name)) > 0
+}
+
+// droppingLinks counts the node's links that have just lost packets, in either direction. Four losses in
+// a row of one packet look like a cut, and may come before any link has been lossy for long enough to be complained of.
+func (n *node) droppingLinks() int {
+	drops := func(from, to *node) bool { return from.reached && slices.Contains(from.heard.report.Dropping, to.Name) }
+	return count(n.peers, func(peer *node) bool { return drops(n, peer) || drops(peer, n) })
 }
 
 // overloaded reports whether half of these nodes are short of CPU, or lately were. Any of

@@ -61,5 +61,6 @@ func (r *rest) isNews(last *heard, report *view.NodeReport, now time.Time) bool 
 // withoutMeasures leaves out what changes all the time, and can wait for the next round.
 func withoutMeasures(r view.NodeReport) *view.NodeReport {
 	r.Room, r.CopyTime, r.RoundTrips, r.Busy, r.Scanning = min(r.Room, view.NoRoom+1), 0, nil, false, false
+	r.Dropping = nil
 	return &r
 }

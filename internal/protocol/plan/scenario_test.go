@@ -21,6 +21,7 @@ import (
 //	log NODE VIEW SEQ            sets where the node's logs end
 //	cut NODE from NODE...        both ways; heal ends every fault but a death
 //	lose NODE to NODE...         its packets to those are being lost, and to no others
+//	drop NODE to NODE...         the same, but too lately for it to complain
 //	late NODE to NODE...         those find it slow, and no others do
 //	mute NODE...                 the leader no longer hears it
 //	slow|stop|add NODE...        stop asks to leave
@@ -142,6 +143,8 @@ func (c *cluster) do(verb string, args []string) {
 		}
 	case "lose":
 		c.byName[args[0]].lossy = args[2:]
+	case "drop":
+		c.byName[args[0]].dropping = args[2:]
 	case "late":
 		for _, other := range args[2:] {
 			c.byName[other].findsSlow = args[:1]
