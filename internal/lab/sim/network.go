@@ -9,7 +9,8 @@ import (
 // all that TCP can do when links break and are dialled again, and more.
 type network struct {
 	cuts   []*cut
-	jammed *node // if set, its links pass only small messages
+	jammed *node   // if set, its links pass only small messages
+	ailing *ailing // set only in the story of one sick node
 	// The chances, for each message, while the network is flaky.
 	loss, repeat, straggle float64
 }
@@ -26,7 +27,7 @@ func (w *world) transmit(from, to *node, deliver func()) {
 	if !w.linked(from, to) || w.network.loss > 0 && w.chance(w.network.loss) {
 		return
 	}
-	w.queue.push(event{at: w.now + w.geography.oneWay(from, to) + w.hop(), node: to, run: deliver})
+	w.queue.push(event{at: w.now + w.network.ailing.stall(from, to) + w.geography.oneWay(from, to) + w.hop(), node: to, run: deliver})
 	if w.network.repeat > 0 && w.chance(w.network.repeat) {
 		w.queue.push(event{at: w.now + w.geography.oneWay(from, to) + w.hop() + w.upTo(w.leases(oneOf(w, 0.01, 0.3, 3))), node: to, run: deliver})
 	}

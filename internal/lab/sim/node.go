@@ -255,6 +255,7 @@ func (n *node) report() {
 		report.Stored = slices.Sorted(maps.Keys(n.disk.chains))
 	}
 	n.reportDamage(report)
+	n.network.ailing.addTo(report, n)
 	n.reportsSent++
 	number, version, memory := n.reportsSent, n.mapVersion, n.memory
 	n.transmit(n, nil, func() {
