@@ -29,6 +29,7 @@ type drillCommands struct {
 type drillRunCommand struct {
 	Name   string        `arg:"" help:"The drill, as 'picket-lab drill list' names it."`
 	Seed   uint64        `help:"Chooses the victims and the traffic (default: a new one)."`
+	Noise  uint64        `placeholder:"SEED" help:"Also stall the cluster as a shared host does: freeze one process or all, and hold syncs, every few seconds."`
 	For    time.Duration `default:"1m" help:"How long chaos goes on."`
 	LoadOf int           `placeholder:"CORES" help:"Carry the load that suits so many cores, whatever this machine has: the default rate, and the threads of hot-key's nodes."`
 	Rate   float64       `help:"The store workload's operations a second (default: the drill's own, or else 500 for each core, or 200 with fewer than 8)."`
@@ -58,7 +59,7 @@ func (c *drillRunCommand) Run(ctx context.Context) error {
 	seed := cmp.Or(c.Seed, 1+rand.Uint64N(1e9))
 	fmt.Printf("%s, seed %d: %s\n\n", d.Name, seed, d.Summary)
 	result, err := d.Run(ctx, drill.Options{
-		Seed: seed, Dir: dir, LoadOf: c.LoadOf, Rate: c.Rate, For: c.For, Size: c.Size, Log: os.Stdout, Aims: *cmp.Or(c.Aims, new(drill.Roomy())),
+		Seed: seed, Noise: c.Noise, Dir: dir, LoadOf: c.LoadOf, Rate: c.Rate, For: c.For, Size: c.Size, Log: os.Stdout, Aims: *cmp.Or(c.Aims, new(drill.Roomy())),
 		Settings: view.Settings{Chains: c.Chains, Lease: c.Lease, MinReplicas: c.MinReplicas, ShortChainWrites: c.ShortChainWrites == "always"},
 	})
 	if ctx.Err() != nil {
@@ -77,6 +78,8 @@ func (c *drillRunCommand) Run(ctx context.Context) error {
 	if result.Findings.Hold() {
 		return os.RemoveAll(dir)
 	}
+	fmt.Println()
+	result.PrintFailures(os.Stdout)
 	return errors.Join(fmt.Errorf("%s failed with seed %d; the logs, the data and the clients' record are in %s", d.Name, seed, dir),
 		result.Record.Save(filepath.Join(dir, "record.jsonl")))
 }

@@ -48,6 +48,8 @@ type run struct {
 	done    chan struct{}
 	err     error // how it ended; set before done is closed
 	ended   bool  // we asked it to end; guarded by Process.mu
+	// It is stopped while either is set. They too are guarded by Process.mu.
+	paused, frozen bool
 }
 
 // Start starts the process on whatever its folder holds. It does not wait for it to listen.
@@ -106,7 +108,7 @@ func (p *Process) Interrupt() error { return p.end(syscall.SIGINT) }
 
 // Pause freezes the process with SIGSTOP, and returns once that has reached every thread.
 func (p *Process) Pause() {
-	p.signal(syscall.SIGSTOP)
+	p.hold(func(r *run) { r.paused = true })
 	for giveUp := time.Now().Add(time.Second); p.mayRun() && time.Now().Before(giveUp); {
 		time.Sleep(100 * time.Microsecond)
 	}
@@ -122,7 +124,13 @@ func (p *Process) mayRun() bool {
 }
 
 // Resume wakes a paused process.
-func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
+func (p *Process) Resume() { p.hold(func(r *run) { r.paused = false }) }
+
+// Freeze is a pause on behalf of a second party. Only Thaw ends it, and Thaw does not end a Pause.
+func (p *Process) Freeze() { p.hold(func(r *run) { r.frozen = true }) }
+
+// Thaw ends a Freeze.
+func (p *Process) Thaw() { p.hold(func(r *run) { r.frozen = false }) }
 
 // Restart kills the process if it runs, and starts it again.
 func (p *Process) Restart() error {
@@ -196,7 +204,7 @@ func (p *Process) end(signal syscall.Signal) error {
 	p.mu.Lock()
 	r := p.run
 	if r != nil {
-		r.ended = true
+		r.ended, r.paused, r.frozen = true, false, false
 	}
 	p.mu.Unlock()
 	if !r.alive() {
@@ -218,10 +226,20 @@ func (p *Process) end(signal syscall.Signal) error {
 	return nil
 }
 
-func (p *Process) signal(signal syscall.Signal) {
-	if r := p.latest(); r.alive() {
-		r.process.Signal(signal) // It fails only if the process has just ended.
+// hold changes the reasons for which the process is stopped, and stops or wakes it accordingly.
+func (p *Process) hold(change func(*run)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r := p.run
+	if !r.alive() {
+		return
 	}
+	change(r)
+	signal := syscall.SIGCONT
+	if r.paused || r.frozen {
+		signal = syscall.SIGSTOP
+	}
+	r.process.Signal(signal) // It fails only if the process has just ended.
 }
 
 func (p *Process) latest() *run {

@@ -15,6 +15,7 @@ func (r *run) leases(n float64) time.Duration { return time.Duration(n * float64
 func (r *run) sleep(leases float64) { r.wait(r.leases(leases)) }
 
 func (r *run) wait(d time.Duration) {
+	r.announceFailures()
 	select {
 	case <-time.After(d):
 	case <-r.ctx.Done():

@@ -35,6 +35,6 @@ func (r *run) restartAll(after string) {
 	r.start(r.shuffled(r.everyone())...)
 	took := r.awaitWrites(restarted)
 	r.figure("Writes resume after "+after, "%v", took)
-	r.claim(history.Frozen, "every chain takes a write within %v of the restart", resumePromise).Case(took <= resumePromise, "it took %v", took)
+	r.claim(history.Frozen, "every chain takes a write within %v of the restart", resumePromise).Case(r.inTime(restarted, took, resumePromise), "it took %v", took)
 	r.settle()
 }

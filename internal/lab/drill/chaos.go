@@ -18,7 +18,7 @@ var chaos = Drill{
 			r.mend()
 			took := r.awaitWrites(calm)
 			slowest = max(slowest, took)
-			r.claim(history.Frozen, "every chain takes a write within %v of a storm's end", resumePromise).Case(took <= resumePromise, "it took %v", took)
+			r.claim(history.Frozen, "every chain takes a write within %v of a storm's end", resumePromise).Case(r.inTime(calm, took, resumePromise), "it took %v", took)
 			// The promise needs one replica of each chain to survive, so the next
 			// storm may destroy disks only once every chain has all its members again.
 			r.awaitWhole()

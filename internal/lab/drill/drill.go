@@ -68,6 +68,8 @@ type Options struct {
 	// Seed chooses the victims and the store's traffic. Real processes do not
 	// replay, so the same seed gives the same faults but another history.
 	Seed uint64
+	// Noise, unless it is zero, is the seed of stalls that are added to the drill's own faults. See noise.go.
+	Noise uint64
 	// Dir is an empty folder for the cluster's data and logs.
 	Dir string
 	// Binary is the picket-lab executable; by default this very program.

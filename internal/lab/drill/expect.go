@@ -84,7 +84,7 @@ const (
 func (r *run) restoreMajority(managers ...*cluster.Process) time.Duration {
 	returned := history.Now()
 	r.start(managers...)
-	return r.expectResumed(r.awaitWrites(returned))
+	return r.expectResumed(returned, r.awaitWrites(returned))
 }
 
 // resumeLimit returns the aim if the run insists on it, and otherwise the promise.
@@ -95,9 +95,9 @@ func (r *run) resumeLimit(aim time.Duration) time.Duration {
 	return resumePromise
 }
 
-func (r *run) expectResumed(took time.Duration) time.Duration {
+func (r *run) expectResumed(returned history.Time, took time.Duration) time.Duration {
 	limit := r.resumeLimit(resumeAim)
-	r.claim(history.Frozen, "every chain takes a write within %v of the majority's return", limit).Case(took <= limit, "it took %v", took)
+	r.claim(history.Frozen, "every chain takes a write within %v of the majority's return", limit).Case(r.inTime(returned, took, limit), "it took %v", took)
 	return took
 }
 

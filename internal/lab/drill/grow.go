@@ -126,14 +126,14 @@ func (r *run) loseMajorityAmidMerges(chains int) {
 		mayBeInDoubt := c.Members[len(c.Members)-1] == victim.Name // A step of the move may have been on its way to that tail (R2).
 		for _, node := range r.nodes().without(victim) {
 			checks.Go(func() {
-				checkMark(node, keys[c.ID], mayBeInDoubt, !slices.Contains(involved, victim.Name), func(claim string, err error) {
+				r.checkMark(node, keys[c.ID], mayBeInDoubt, !slices.Contains(involved, victim.Name), func(claim string, err error) {
 					mu.Lock()
 					defer mu.Unlock()
 					r.claim(history.Frozen, "amid moves, %s", claim).Case(err == nil, "%s of chain %d at %s: %v", keys[c.ID], c.ID, node.Name, err)
 				})
 			})
 		}
-		r.wait(20 * time.Millisecond)
+		time.Sleep(20 * time.Millisecond) // r.wait would read the claims that the checks are adding to.
 	}
 	checks.Wait()
 	r.figure("Writes resume after the majority's return", "%v", r.restoreMajority(dead...))
@@ -162,7 +162,7 @@ func (r *run) markChains(layout view.Layout) map[view.ChainID]string {
 	return keys
 }
 
-func checkMark(node *cluster.Process, key string, mayBeInDoubt, whole bool, record func(claim string, err error)) {
+func (r *run) checkMark(node *cluster.Process, key string, mayBeInDoubt, whole bool, record func(claim string, err error)) {
 	const reads = "every node serves reads of every slot whose tail runs"
 	l, err := dialLine(node)
 	if err != nil {
@@ -182,7 +182,7 @@ func checkMark(node *cluster.Process, key string, mayBeInDoubt, whole bool, reco
 		record("slots with a silent tail give the right value or UNAVAILABLE", once(func(reply string) bool { return reply == value || retryable(reply) }, "GET", key))
 		return
 	}
-	record(reads, l.expect(shelfRead{want: value, words: []string{"GET", key}}))
+	record(reads, r.expectRead(l, shelfRead{want: value, words: []string{"GET", key}}))
 	if whole {
 		record("every node takes writes for slots that move between whole chains", once(func(reply string) bool { return reply == "+OK\r\n" }, "SET", key, key))
 	}

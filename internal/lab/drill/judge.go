@@ -14,6 +14,7 @@ import (
 func (r *run) judge() history.Record {
 	r.note("checking")
 	r.timeline.end = history.Now()
+	r.stopNoise()
 	r.stopTraffic()
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()

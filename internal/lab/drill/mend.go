@@ -10,7 +10,7 @@ func (r *run) heal() {
 	broken := false
 	r.board.Change(r.everyone().names(), func(_ string, faults *fault.Faults) {
 		broken = broken || len(faults.Links) > 0 || faults.Disk != fault.Disk{}
-		*faults = fault.Faults{}
+		*faults = fault.Faults{SyncsHeldUntil: faults.SyncsHeldUntil} // That is the noise's.
 	})
 	if broken {
 		r.event(cure, "heal every link and disk")

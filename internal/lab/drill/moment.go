@@ -100,7 +100,7 @@ func withOutsiderTold(r *run) {
 	r.setLanes(r.managers(), live.without(told), blocked)
 	o.begin()
 	err := knowsAll(live)
-	for ; err != nil && history.Now().Sub(o.since) < resumePromise; err = knowsAll(live) {
+	for ; err != nil && r.untilOver(o.since, resumePromise) > 0; err = knowsAll(live) {
 		r.wait(100 * time.Millisecond)
 	}
 	o.figure(o.heading("the other chains had their views"), "%d, after %v", len(outside), history.Now().Sub(o.since).Round(100*time.Millisecond))

@@ -13,20 +13,23 @@ import (
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
+const ordinaryWait = 1500 * time.Millisecond
+
 // ordinary is a client that asks for little, and never retries. It has no cluster
 // mode, so most of its writes are forwarded, on the same links as everyone else's.
 type ordinary struct {
 	*line
-	name          string
-	reads, writes latencies
-	served        history.Finding
+	run            *run
+	name           string
+	reads, writes  latencies
+	served, prompt history.Finding
 }
 
 // beside runs some load with two ordinary clients on each node, and holds the cluster to serving all their requests.
 func (r *run) beside(name string, load func()) {
 	clients := make([]*ordinary, 2*len(r.nodes()))
 	for i := range clients {
-		clients[i] = &ordinary{line: r.dial(r.nodes()[i/2]), name: fmt.Sprint(r.random.Uint64()), reads: newLatencies(), writes: newLatencies()}
+		clients[i] = &ordinary{line: r.dial(r.nodes()[i/2]), run: r, name: fmt.Sprint(r.random.Uint64()), reads: newLatencies(), writes: newLatencies()}
 	}
 	stop := r.background(func(ctx context.Context) {
 		var shopping sync.WaitGroup
@@ -45,14 +48,12 @@ func (r *run) beside(name string, load func()) {
 		writes.Merge(c.writes.Histogram)
 		failures += c.served.Failures
 		addCases(r.claim(history.Recovers, "beside %s, ordinary clients get no error, and their writes keep their order", name), &c.served)
+		if r.options.Aims {
+			addCases(r.claim(history.Recovers, "beside %s, an ordinary client never waits for over %v", name, ordinaryWait), &c.prompt)
+		}
 	}
 	r.figure("Ordinary clients beside "+name, "%d errors, %d purchases; median, p99 and worst: reads %.1f, %.1f and %.0f ms, purchases %.1f, %.1f and %.0f ms",
 		failures, writes.TotalCount(), reads.ms(50), reads.ms(99), reads.ms(100), writes.ms(50), writes.ms(99), writes.ms(100))
-	if r.options.Aims {
-		const promised = 1500
-		slowest := max(reads.ms(100), writes.ms(100))
-		r.claim(history.Recovers, "an ordinary client never waits for over 1.5 s").Case(slowest <= promised, "beside %s, one waited for %.0f ms", name, slowest)
-	}
 }
 
 func (r *run) dial(node *cluster.Process) *line {
@@ -76,9 +77,11 @@ func (c *ordinary) shop(ctx context.Context) {
 }
 
 func (c *ordinary) expect(times latencies, want string, words ...string) bool {
-	began := time.Now()
+	began := history.Now()
 	reply, err := c.ask(encode(words...))
-	times.add(time.Since(began), 1)
+	took := history.Now().Sub(began)
+	times.add(took, 1)
+	c.prompt.Case(c.run.inTime(began, took, ordinaryWait), "%s took %v", words[0], took)
 	c.served.Case(reply == want, "%s got %q (%v)", words[0], reply, err)
 	return reply == want
 }

@@ -55,11 +55,11 @@ func (o *outage) endure() { o.endureFrom(o.awaitSpread()) }
 // awaitSpread returns once every live node has every view, with what they know then.
 func (o *outage) awaitSpread() (history.Time, census) {
 	// Only now may the last manager speak again, so the nodes have told each other (V3).
-	o.sleep(spreadLeases / 2)
+	o.waitOut(o.leases(spreadLeases / 2))
 	live := o.nodes().without(o.failed...)
 	o.setLanes(o.managers(), live, open)
 	o.managerHeard = cmp.Or(o.managerHeard, history.Now())
-	o.sleep(spreadLeases / 2)
+	o.waitOut(o.leases(spreadLeases / 2))
 	return history.Now(), o.census(live)
 }
 
@@ -104,7 +104,7 @@ func (o *outage) expectNoHold(whole chains) {
 	claim := o.claim(history.Frozen, "whole chains answer within a lease on a connection of their own")
 	for op := range o.opsSince(o.planned) {
 		if o.owedBy(whole, op) {
-			claim.Case(op.Return.Sub(op.Call) < min(o.settings.Lease, time.Second), "%v", op)
+			claim.Case(o.inTime(op.Call, op.Return.Sub(op.Call), min(o.settings.Lease, time.Second)), "%v", op)
 		}
 	}
 }
@@ -183,7 +183,7 @@ func (o *outage) expectReadsGoOn(silent chains) {
 			continue
 		}
 		longest = max(longest, stopped)
-		o.claim(history.Frozen, "silent members stop reads of clean keys for at most %v", readsResume).Case(stopped <= readsResume, "%v", op)
+		o.claim(history.Frozen, "silent members stop reads of clean keys for at most %v", readsResume).Case(o.inTime(op.Return.Add(-stopped), stopped, readsResume), "%v", op)
 	}
 	o.figure(o.heading(fmt.Sprintf("the longest stop of reads on %d chains with silent members", len(silent))), "%v", longest.Round(time.Millisecond))
 }

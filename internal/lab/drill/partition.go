@@ -78,6 +78,7 @@ func cutInTwo(r *run) {
 // expectWritesGoOn fails a repair that mends the chains and then breaks them again.
 func (r *run) expectWritesGoOn() {
 	r.sleep(4)
-	took := r.awaitWrites(history.Now())
-	r.claim(history.Recovers, "every chain takes writes while the fault lasts").Case(took <= resumePromise, "one took %v", took)
+	began := history.Now()
+	took := r.awaitWrites(began)
+	r.claim(history.Recovers, "every chain takes writes while the fault lasts").Case(r.inTime(began, took, resumePromise), "one took %v", took)
 }

@@ -103,7 +103,7 @@ func (r *run) goOnWithout(lost group, since history.Time) {
 	r.claim(history.Recovers, "the regions that are left refuse no read for want of a lease").Case(readsStop == 0, "one was, after %v", readsStop)
 	r.figure("Without "+lost[0].Region, "writes resume after %v, and take %v", resumed, writesTake)
 	limit := r.resumeLimit(regionLossAim)
-	r.claim(history.Recovers, "writes resume within %v of a region's loss", limit).Case(resumed <= limit, "it took %v", resumed)
+	r.claim(history.Recovers, "writes resume within %v of a region's loss", limit).Case(r.inTime(since, resumed, limit), "it took %v", resumed)
 }
 
 // expectFreeze takes the managers' majority while every chain lacks a region's members.
@@ -119,10 +119,10 @@ func (r *run) expectFreeze(manager *cluster.Process, survivors group) {
 	}
 	returned := history.Now()
 	r.start(manager)
-	resumed := r.expectResumed(r.writeEveryChain(survivors).Sub(returned).Round(10 * time.Millisecond))
+	resumed := r.expectResumed(returned, r.writeEveryChain(survivors).Sub(returned).Round(10*time.Millisecond))
 	r.figure("With the majority back", "writes resume after %v", resumed)
 	probed := r.awaitWrites(returned)
-	r.claim(history.Frozen, "the probes write to every chain within %v of the majority's return", resumePromise).Case(probed <= resumePromise, "it took %v", probed)
+	r.claim(history.Frozen, "the probes write to every chain within %v of the majority's return", resumePromise).Case(r.inTime(returned, probed, resumePromise), "it took %v", probed)
 }
 
 func (r *run) expectReturn(returning group) {

@@ -40,21 +40,27 @@ type run struct {
 	narrowed bool
 
 	stopTraffic func()
+	stopNoise   func()
 	cleanups    []func()
 
-	timeline *timeline
-	findings history.Findings
-	figures  []Figure
+	timeline  *timeline
+	findings  history.Findings
+	announced map[*history.Finding]bool
+	figures   []Figure
 }
 
 func newRun(ctx context.Context, options Options) *run {
-	return &run{ctx: ctx, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), timeline: newTimeline()}
+	return &run{ctx: ctx, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), timeline: newTimeline(),
+		stopNoise: func() {}, announced: map[*history.Finding]bool{}}
 }
 
 // open starts the cluster and its traffic.
 func (r *run) open(d Drill) (err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
+	if err := r.watchCores(); err != nil {
+		return err
+	}
 	if r.board, err = fault.NewBoard(); err != nil {
 		return err
 	}
@@ -108,6 +114,9 @@ func (r *run) open(d Drill) (err error) {
 	r.timeline.start = history.Now()
 	r.stopTraffic = r.background(func(ctx context.Context) { players.Drive(ctx) })
 	r.background(r.watchManagers)
+	if r.options.Noise != 0 {
+		r.stopNoise = r.background(r.makeNoise)
+	}
 	r.note("%d chains on %d nodes carry %.0f operations a second", r.settings.Chains, len(r.nodes()), r.options.Rate)
 	return nil
 }

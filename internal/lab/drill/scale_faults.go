@@ -106,7 +106,7 @@ func (s Scale) moment(r *run) {
 		o.endure()
 		returned := time.Now()
 		r.start(o.dead...)
-		r.expectResumed(await("Writes resume after the managers are started", returned))
+		r.expectResumed(history.Time(returned.UnixNano()), await("Writes resume after the managers are started", returned))
 	})
 	r.start(victims...)
 }

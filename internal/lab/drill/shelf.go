@@ -113,7 +113,7 @@ func (o *outage) expectShelfServed(live group, frozen *control.Status) {
 				reads = append(reads, streamed)
 			}
 			for _, read := range reads {
-				err := l.expect(read)
+				err := o.expectRead(l, read)
 				if record(read, node, err); err != nil { // The rest might take seconds each.
 					return
 				}
@@ -122,14 +122,14 @@ func (o *outage) expectShelfServed(live group, frozen *control.Status) {
 	})
 }
 
-// expect repeats a read while it is refused, for as long as the promise allows.
-func (l *line) expect(read shelfRead) error {
-	for began := time.Now(); ; time.Sleep(retryPause) {
+// expectRead repeats a read while it is refused, for as long as the promise allows.
+func (r *run) expectRead(l *line, read shelfRead) error {
+	for began := history.Now(); ; time.Sleep(retryPause) {
 		reply, err := l.ask(encode(read.words...))
-		switch took := time.Since(began); {
+		switch took := history.Now().Sub(began); {
 		case err != nil:
 			return err
-		case took > readsResume || !strings.HasPrefix(reply, read.want) && !retryable(reply):
+		case !r.inTime(began, took, readsResume) || !strings.HasPrefix(reply, read.want) && !retryable(reply):
 			return fmt.Errorf("%.80q after %v", reply, took)
 		case !retryable(reply):
 			return nil

@@ -26,12 +26,12 @@ func expectShunned(r *run, title string, victim *cluster.Process, slowDown func(
 	}
 	r.claim(history.Tested, "the slow node had chains to hold up").Case(memberships() > 0, "%s had none", victim.Name)
 	slowDown()
-	slowed := time.Now()
+	slowed := history.Now()
 	r.awaitRemoval(victim)
-	took := time.Since(slowed).Round(10 * time.Millisecond)
+	took := history.Now().Sub(slowed).Round(10 * time.Millisecond)
 	r.figure("Removal of "+title, "after %v", took)
 	if r.options.Aims {
-		r.claim(history.Recovers, "it is removed within %d leases", removalLeases).Case(took <= r.leases(removalLeases), "%s: %v", title, took)
+		r.claim(history.Recovers, "it is removed within %d leases", removalLeases).Case(r.inTime(slowed, took, r.leases(removalLeases)), "%s: %v", title, took)
 	}
 	for range 2 * watchLeases {
 		r.sleep(0.5)

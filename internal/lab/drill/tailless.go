@@ -34,13 +34,15 @@ func (o *outage) writeOnceNoticed() (expectRefusals func(reordered chains)) {
 			writes = append(writes, &lateWrite{chain: c.ID, head: o.direct(o.cluster.Process(c.Members[0]))})
 		}
 	}
-	due := o.since.Add(o.leases(noticeLeases))
+	since := o.since
 	finish := o.background(func(context.Context) {
 		var writing sync.WaitGroup
 		for _, w := range writes {
 			writing.Go(func() {
 				request := encode("SET", o.keyOn(w.chain), "late")
-				time.Sleep(due.Sub(history.Now()))
+				for notice := o.leases(noticeLeases); o.untilOver(since, notice) > 0; {
+					time.Sleep(o.untilOver(since, notice))
+				}
 				w.reply, w.err = w.head.ask(request)
 			})
 		}
@@ -70,7 +72,7 @@ func (o *outage) expectOnlyDirtyKeysRefused(served map[view.ChainID]bool) {
 	for op := range o.opsSince(0) {
 		if _, tailless := served[op.Chain]; tailless && op.Return >= o.planned && isNewWrite(op) && o.leftInDoubt(op) {
 			dirty[op.Chain] = true
-			o.headsNotice().Case(op.Call.Sub(o.since) < o.leases(noticeLeases), "%v", op)
+			o.headsNotice().Case(o.inTime(o.since, op.Call.Sub(o.since), o.leases(noticeLeases)), "%v", op)
 		}
 	}
 	var serving, unexplained []view.ChainID

@@ -65,7 +65,7 @@ func withMostWitnessesStranded(r *run) {
 	before := r.status().Chains[0]
 	far := slices.Concat(s.stranded, s.outsiders)[:len(r.nodes())/2+1]
 	r.partition(far, r.everyone().without(far...))
-	r.wait(readsResume)
+	r.waitOut(readsResume)
 	s.readStranded(4, r.claim(history.Frozen, "members that keep most witnesses serve reads (L5)"),
 		func(reply string) bool { return strings.Contains(reply, "before") })
 	now := r.status().Chains[0]

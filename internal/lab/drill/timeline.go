@@ -20,6 +20,8 @@ const tick = 500 * time.Millisecond
 // timeline is what happened during a run, beside the probes' record.
 type timeline struct {
 	start, end history.Time
+	// hostStalls were seen by the probes on the cores, and noise was made on purpose.
+	hostStalls, noise stalls
 
 	mu        sync.Mutex
 	events    []event

@@ -20,6 +20,8 @@ type Faults struct {
 	Links    map[string]Link `json:"links,omitempty"`
 	Disk     Disk            `json:"disk"`
 	Deafness Deafness        `json:"deafness"`
+	// SyncsHeldUntil is a time before which no sync of a node returns, whatever its Disk.
+	SyncsHeldUntil time.Time `json:"syncs_held_until,omitzero"`
 	// ClockSkew is how wrong a node's time of day is.
 	ClockSkew time.Duration `json:"clock_skew,omitempty"`
 }

@@ -78,10 +78,11 @@ func (i *Injector) ClockSkew() time.Duration { return i.orders.Load().ClockSkew 
 // FS returns the file system as the Disk fault leaves it.
 func (i *Injector) FS(inner vfs.FS) vfs.FS {
 	return errorfs.Wrap(inner, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		disk := i.orders.Load().Disk
+		orders := i.orders.Load()
+		disk := orders.Disk
 		switch op.Kind {
 		case errorfs.OpFileSync, errorfs.OpFileSyncData:
-			time.Sleep(disk.SyncDelay)
+			time.Sleep(max(disk.SyncDelay, time.Until(orders.SyncsHeldUntil)))
 		case errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpFilePreallocate:
 			if disk.Full {
 				return &fs.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
