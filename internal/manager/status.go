@@ -116,6 +116,7 @@ func (m *manager) ownStatus(leading bool) *control.Status {
 		}
 		f.diagnoses = plan.Diagnose(s, v.seen, v.now)
 		markOutdated(s, v, f.diagnoses)
+		status.Even = leading && plan.Even(s, v.seen, v.now)
 		f.alarm = s.Forgotten // Only a committed alarm is sure to outlast this leader.
 		status.Nodes = nodeStatuses(s, v)
 		status.Chains = chainStatuses(s, v, f.diagnoses, leading)

@@ -54,6 +54,8 @@ type Status struct {
 	Moves []MoveStatus `json:"moves,omitempty"`
 	// MovesSecondsLeft is an estimate for all of them, or 0 if there is none yet.
 	MovesSecondsLeft float64 `json:"moves_seconds_left,omitempty"`
+	// Even says that the leader has no replica, head or tail left to even out, until a node fails or the load shifts.
+	Even bool `json:"even,omitempty"`
 	// RoundTrips are those between the regions, as the nodes have measured them.
 	RoundTrips view.RoundTrips `json:"round_trips,omitempty"`
 	// Traffic is the sum over the nodes.
