@@ -11,6 +11,7 @@ type commands struct {
 	HotKey  hotKeyCommand  `cmd:"" help:"Measure how much of its read rate a key keeps at 50,000 writes a minute, on a running cluster."`
 	Scale   scaleCommand   `cmd:"" help:"Measure what a large cluster costs at rest, and how soon it gets over its faults."`
 	Relay   relayCommand   `cmd:"" help:"Pass connections on with a delay, as a distant network would."`
+	Cores   coresCommand   `cmd:"" help:"Print each time that a core stands still, until the standard input ends. Every drill runs this."`
 	Node    nodeCommand    `cmd:"" help:"Run a node whose links and disk a drill can break."`
 	Manager managerCommand `cmd:"" help:"Run a manager whose links a drill can break."`
 }

@@ -58,9 +58,6 @@ func newRun(ctx context.Context, options Options) *run {
 func (r *run) open(d Drill) (err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	if err := r.watchCores(); err != nil {
-		return err
-	}
 	if r.board, err = fault.NewBoard(); err != nil {
 		return err
 	}
@@ -83,6 +80,9 @@ func (r *run) open(d Drill) (err error) {
 	}
 	r.onClose(func() { r.cluster.KillAll(); r.cluster.Close() })
 	r.settings = r.cluster.Config().Settings
+	if err := r.watchCores(); err != nil {
+		return err
+	}
 	if err := r.cluster.WaitWhole(ctx); err != nil {
 		return err
 	}

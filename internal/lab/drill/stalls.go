@@ -2,14 +2,14 @@ package drill
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
-	"runtime"
+	"os"
+	"os/exec"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tallow-arcade/picket/internal/lab/history"
 )
@@ -46,49 +46,34 @@ func (s *stalls) overlapping(from, to history.Time) (found []standstill) {
 	return found
 }
 
-const (
-	corePace = 10 * time.Millisecond
-	// leastStall is more than a thread that has slept waits for a core that is merely busy.
-	leastStall = 50 * time.Millisecond
-)
-
-// watchCores notes when the host stops any core that the drill may use, and so whatever runs on it.
-// No node could be asked: one that had stopped itself would say the same.
+// watchCores notes when the host stops any core that the drill may use, and so whatever runs on it. No node could be asked,
+// since one that had stopped itself would say the same. The probes have a process of their own, so that no client delays them.
 func (r *run) watchCores() error {
-	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+	probes := exec.Command(r.cluster.Config().Binary, "cores")
+	probes.Stderr = os.Stderr
+	input, err := probes.StdinPipe()
+	if err != nil {
 		return err
 	}
-	for core, left := 0, allowed.Count(); left > 0; core++ {
-		if allowed.IsSet(core) {
-			left--
-			pinned := make(chan error)
-			r.background(func(ctx context.Context) { r.watchCore(ctx, core, &allowed, pinned) })
-			if err := <-pinned; err != nil {
-				return fmt.Errorf("pinning a probe to core %d: %w", core, err)
+	output, err := probes.StdoutPipe()
+	if err == nil {
+		err = probes.Start()
+	}
+	if err != nil {
+		return err
+	}
+	r.background(func(ctx context.Context) {
+		defer probes.Wait()
+		context.AfterFunc(ctx, func() { input.Close() })
+		for lines := json.NewDecoder(output); ; {
+			var s CoreStall
+			if lines.Decode(&s) != nil {
+				return
 			}
+			r.timeline.hostStalls.add(standstill{s.From, s.To, fmt.Sprint("core ", s.Core)})
 		}
-	}
+	})
 	return nil
-}
-
-func (r *run) watchCore(ctx context.Context, core int, allowed *unix.CPUSet, pinned chan<- error) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var only unix.CPUSet
-	only.Set(core)
-	pinned <- unix.SchedSetaffinity(0, &only)
-	defer unix.SchedSetaffinity(0, allowed)
-
-	pace := unix.NsecToTimespec(int64(corePace))
-	for last := history.Now(); ctx.Err() == nil; {
-		unix.Nanosleep(&pace, nil) // The kernel wakes this very thread. Go's timers would pass through another core.
-		now := history.Now()
-		if now.Sub(last) >= leastStall {
-			r.timeline.hostStalls.add(standstill{last, now, fmt.Sprint("core ", core)})
-		}
-		last = now
-	}
 }
 
 // hostExplains reports whether some core stood still for long enough to make a node seem silent, within a lease before that time.
