@@ -15,6 +15,9 @@ func Even(s *State, seen *Observations, now time.Time) bool {
 	unready := func(c *draft) bool {
 		return !c.Gone && (!c.quiet() || c.Heir != "" || c.Move != nil || len(c.Learners) > 0)
 	}
+	for _, n := range p.nodes {
+		n.Overdue = time.Time{} // That lasts for over a minute, and matters only if the node would then be given something.
+	}
 	heldBack := func(n *node) bool { return n.usable() && p.suspect(n) }
 	if !p.steady() || slices.ContainsFunc(p.chains, unready) || slices.ContainsFunc(p.nodes, heldBack) {
 		return false
