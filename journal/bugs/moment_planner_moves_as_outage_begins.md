@@ -19,3 +19,19 @@ Scripts: none. **The test was wrong, and is replaced.** The two faults of the pr
 - **Second reader.** A tester who had not written it found the old test wrong, and each outage that is judged as strict as before. Two things are lost.
   A view that removes nobody is excused in two stagings of three, even if it came after the majority had gone. And only tests with mock replicas now meet a view that cannot open.
   One race is left, which can only fail the drill: a view that is issued just before the drill notes the chains, and has not opened when the victim dies.
+
+## The staging is no longer repeated
+
+Staging an outage up to three times was a retry, and it excused views. It is gone, and every outage is judged the first time.
+
+- **The manager says when it has finished.** `plan.Even` is true once every chain is healthy and quiet, no learner or heir is left, no running node is blamed, and a
+  round that is thrown away would move nothing. Status gives it as `even`. Each act after the first waits for that, and for every node to be up.
+- **"No status can promise that" was too cautious** (reasoned). A load moves a head only beyond a band of 20,000 reads a second on one node, and the drill's whole load is 16,000.
+  So in a drill only counts move anything, and those do not change by themselves.
+- **A wrong first draft** also waited while any node was *overdue* as a learner. That lasts 80 leases, and one run waited 78 s, probably for that, with no view to follow.
+  The round that is thrown away now ignores it, so the drill waits only if that node would later be given something.
+- **The unsettled outage is an act of its own,** `amidEveningOut`. A node restarts, and no node hears the managers while they move heads to the ends of their chains.
+  Then the majority goes, the member of most of those chains dies, and only then do the nodes hear. Every node must serve each chain's clean keys, and its scan and feed
+  unless a write is in doubt. That is counted before any marker exists, since a marker would pass for one.
+- **Chance is left in one place.** How many of those chains have only a marker in doubt depends on the writes under way: 10 of 10, 2 of 10, 9 of 17 and 0 of 4 in four stagings.
+  It is a figure and not a claim, since the drill would otherwise fail by chance. `TestAMarkerInDoubtHoldsUpNoPageOfTheFeed` covers the bug in every run.

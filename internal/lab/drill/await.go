@@ -62,7 +62,16 @@ func (r *run) awaitRemoval(gone ...*cluster.Process) *control.Status {
 	return status
 }
 
-// settle waits until every chain is whole and the planner has nothing left to even out.
+// awaitEven is settle for a script that must know the order of every chain.
+func (r *run) awaitEven() {
+	r.settle()
+	r.await("nothing to be left to even out", func(s *control.Status) bool {
+		return s.Even && !slices.ContainsFunc(s.Nodes, func(n control.NodeStatus) bool { return !n.Up })
+	})
+	r.note("nothing is left to even out")
+}
+
+// settle waits until every chain is whole and no view has changed for a while. The planner may only have paused.
 func (r *run) settle() *control.Status {
 	const calm = 3 // leases; the planner leaves a chain alone for two after a change
 	var version uint64

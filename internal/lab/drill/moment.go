@@ -19,8 +19,8 @@ var moment = Drill{
 		r.stockShelf()
 		r.settle()
 		duringRemoval(r)
-		for _, act := range []func(*run){duringJoin, withDeposedHeadAlive, beforeRemoval, beforeAnyView, withOutsiderTold} {
-			r.settle()
+		for _, act := range []func(*run){duringJoin, withDeposedHeadAlive, beforeRemoval, beforeAnyView, withOutsiderTold, amidEveningOut} {
+			r.awaitEven()
 			act(r)
 		}
 	},

@@ -1,6 +1,9 @@
 package drill
 
 import (
+	"bufio"
+	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -19,7 +22,7 @@ func TestDrillsCatchBrokenLeases(t *testing.T) {
 		{"V3", "node/gossip.go", "logic.Hear(now(), v)", "_ = logic", "moment --chains=128", "a node passes on the views"},
 		{"L5", "node/tick.go", "n.askArbiters()", "", "moment --chains=128", "silent members stop reads of clean keys"},
 		// Its stale reads end within a lease of the bar, and on busy cores a takeover and a write need more than a second.
-		{"L6 release", "protocol/arbiter/arbiter.go", "now >= c.promisedUntil", "true", "takeover --lease=4s", `members that a takeover has left out.*\n.* answers ".*before`},
+		{"L6 release", "protocol/arbiter/arbiter.go", "now >= c.promisedUntil", "true", "takeover --lease=4s", `members that a takeover has left out.*\n?.* answers ".*before`},
 		{"L6 briefing", "protocol/plan/bar.go", "briefing.Bars, c.Bar", "briefing.Bars, 0*c.Bar", "takeover", "nor do they once their witnesses have restarted"},
 		{"V7", "protocol/plan/bar.go", "2*len(witnesses) <=", "2*(len(witnesses)-1) <=", "takeover", "no view leaves them out"},
 	} {
@@ -35,12 +38,27 @@ func TestDrillsCatchBrokenLeases(t *testing.T) {
 			lab := buildMutant(t, m.file, m.from, m.to, more...)
 			args := strings.Fields("drill " + m.drill + " --seed=1 --rate=200 --no-aims")
 			args = append(args, "--dir", t.TempDir(), "--report", filepath.Join(t.TempDir(), "report.html"))
-			out, _ := exec.CommandContext(t.Context(), lab, args...).CombinedOutput()
-			if !regexp.MustCompile("✗ " + m.claim).Match(out) {
+			if out, caught := runUntil(t, regexp.MustCompile(`(?:failed:|✗) `+m.claim), lab, args...); !caught {
 				t.Errorf("not caught:\n%s", out)
 			}
 		})
 	}
+}
+
+// runUntil interrupts a drill as soon as its output matches. All that it prints afterwards may be the interrupt's doing.
+func runUntil(t *testing.T, wanted *regexp.Regexp, lab string, args ...string) (out []byte, matched bool) {
+	drill := exec.CommandContext(t.Context(), lab, args...)
+	pipe, err := drill.StdoutPipe()
+	clustertest.Must(t, err)
+	drill.Stderr = drill.Stdout
+	clustertest.Must(t, drill.Start())
+	for lines := bufio.NewScanner(pipe); !matched && lines.Scan(); matched = wanted.Match(out) {
+		out = append(append(out, lines.Bytes()...), '\n')
+	}
+	drill.Process.Signal(os.Interrupt)
+	io.Copy(io.Discard, pipe)
+	drill.Wait()
+	return out, matched
 }
 
 // buildMutant returns the path of a picket-lab with one replacement in a file under internal/.

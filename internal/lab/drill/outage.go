@@ -50,27 +50,20 @@ func (o *outage) begin() {
 }
 
 // endure sits the outage out, and holds each kind of chain to what is promised of it.
-func (o *outage) endure() { o.endureFrom(o.awaitSpread()) }
-
-// awaitSpread returns once every live node has every view, with what they know then.
-func (o *outage) awaitSpread() (history.Time, census) {
+func (o *outage) endure() {
 	// Only now may the last manager speak again, so the nodes have told each other (V3).
 	o.waitOut(o.leases(spreadLeases / 2))
 	live := o.nodes().without(o.failed...)
 	o.setLanes(o.managers(), live, open)
 	o.managerHeard = cmp.Or(o.managerHeard, history.Now())
 	o.waitOut(o.leases(spreadLeases / 2))
-	return history.Now(), o.census(live)
-}
-
-func (o *outage) endureFrom(spread history.Time, early census) {
-	live := o.nodes().without(o.failed...)
+	spread, early := history.Now(), o.census(live)
 	o.sleep(outageLeases - spreadLeases)
 	late := o.census(live)
 	o.expectNoNewView(early, late)
 	frozen := o.frozenViews(late)
 	if !o.narrowed { // The shelf is read for every chain at every node.
-		o.expectShelfServed(live, frozen)
+		o.expectShelfServed(live, frozen, o.leftInDoubtByTail(live, frozen))
 	}
 
 	isFull := func(c control.ChainStatus) bool {

@@ -71,19 +71,8 @@ func (o *outage) shelfReads(c control.ChainStatus, inDoubt bool) (everywhere []s
 
 // leftInDoubtByTail returns the chains whose tail is silent, and of which a live node has an entry that may or may not have committed.
 func (o *outage) leftInDoubtByTail(live group, frozen *control.Status) map[view.ChainID]bool {
-	inDoubt := map[view.ChainID]bool{}
 	tailless := chainsWhere(frozen, func(c control.ChainStatus) bool { return o.failed.anyIn(c.Members[max(len(c.Members)-1, 0):]) })
-	for _, node := range live {
-		l, err := dialLine(node)
-		o.must(err)
-		defer l.Close()
-		for id := range tailless {
-			uncommitted, err := l.numberAfter("uncommitted", "PICKET", "VIEW", o.keyOn(id))
-			if o.must(err); uncommitted > 0 {
-				inDoubt[id] = true
-			}
-		}
-	}
+	inDoubt := o.withUncommitted(live, tailless)
 	if len(tailless) > 0 {
 		o.note("%d of the %d chains with a silent tail have an entry in doubt", len(inDoubt), len(tailless))
 	}
@@ -91,8 +80,7 @@ func (o *outage) leftInDoubtByTail(live group, frozen *control.Status) map[view.
 }
 
 // expectShelfServed reads every chain's shelf at every live node, member or not.
-func (o *outage) expectShelfServed(live group, frozen *control.Status) {
-	inDoubt := o.leftInDoubtByTail(live, frozen)
+func (o *outage) expectShelfServed(live group, frozen *control.Status, inDoubt map[view.ChainID]bool) {
 	var mu sync.Mutex
 	record := func(read shelfRead, node *cluster.Process, err error) {
 		mu.Lock()

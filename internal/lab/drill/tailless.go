@@ -21,7 +21,7 @@ func (o *outage) headsNotice() *history.Finding {
 
 // writeOnceNoticed sends a write to each chain that has just lost its tail, as soon as its head
 // must know. The probes would miss a late head: each is still waiting for its first write.
-func (o *outage) writeOnceNoticed() (expectRefusals func(reordered chains)) {
+func (o *outage) writeOnceNoticed() (expectRefusals func()) {
 	type lateWrite struct {
 		chain view.ChainID
 		head  *line
@@ -48,12 +48,10 @@ func (o *outage) writeOnceNoticed() (expectRefusals func(reordered chains)) {
 		}
 		writing.Wait()
 	})
-	return func(reordered chains) {
+	return func() {
 		finish()
 		for _, w := range writes {
-			if reordered[w.chain] == nil {
-				o.headsNotice().Case(strings.HasPrefix(w.reply, "-UNAVAILABLE"), "the head of chain %d answered %q: %v", w.chain, w.reply, w.err)
-			}
+			o.headsNotice().Case(strings.HasPrefix(w.reply, "-UNAVAILABLE"), "the head of chain %d answered %q: %v", w.chain, w.reply, w.err)
 		}
 	}
 }
