@@ -19,12 +19,16 @@ func amidEveningOut(r *run) {
 	r.kill(returning)
 	r.awaitRemoval(returning)
 	r.start(returning)
-	r.await(returning.Name+" to rejoin a chain", func(s *control.Status) bool {
-		return slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return c.Open && slices.Contains(c.Members, returning.Name) })
+	r.await(returning.Name+" to rejoin some chains", func(s *control.Status) bool {
+		const several = 5
+		return len(chainsWhere(s, func(c control.ChainStatus) bool {
+			return c.Open && len(c.Members) == r.settings.Replicas && len(c.Learners) == 0 && slices.Index(c.Members, returning.Name) > 0
+		})) >= several
 	})
 	r.setLanes(r.managers(), r.nodes(), withheld)
 	o := r.planOutage("a death amid moves of heads")
 	r.await("a head to be moved", func(s *control.Status) bool { return len(o.headsMoved(s)) > 0 })
+	r.sleep(1) // More moves follow the first.
 	o.dead = r.managers().without(r.leader())
 	o.begin()
 	frozen, err := r.askStatus()
