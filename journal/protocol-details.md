@@ -104,7 +104,7 @@ three leases of unbroken silence. A new leader gives such a node one lease to ma
 - A call of "slow" counts once it has stood for a lease, or for ten in a large cluster (C6), or for 60 if the node is short of CPU or loading its keys.
 - A silence that few share, such as a cut link, must stand for a lease and a half between nodes that both report. The end that all the bad links have in
   common is then quarantined, or, of a lone link, the end that has dropped packets on more links in the last two leases, or else is short of CPU, or else has the worse record. A link that is only slow or lossy costs neither end its place.
-- While half of a node's peers are short of CPU, as in M2, it is quarantined only for loss, or if it has stopped reporting.
+- While half of a node's peers are short of CPU, as in M2, it is quarantined only for loss, if it has stopped reporting, or as the end of a lone link that has been silent for three leases.
 - Nodes that run are quarantined on at most a fifth of the machines, rounded up. Beyond that, only M2 removes members.
 - A disk *hangs* once a write or a read has waited five leases for it, or ten in a large cluster, and at least 5 s. Its node then joins no chain, and leaves each one
   whose other members' disks have not stalled in the last 5 s, however few those are.

@@ -174,11 +174,19 @@ func (p *planner) verdict(n *node, accusers map[*node][]*node) (fault Fault, evi
 	case n.reporting && n.mostOfItsPeers(lossy):
 		return Lossy, fmt.Sprintf("its links to %d of its %d peers are losing packets", len(lossy), len(n.peers))
 	case n.connected && p.overloaded(append(slices.Clip(n.peers), n)): // That explains lateness, but not loss.
+		// M2 is about to give up an end of a lone cut link anyway, but not the same end in every chain.
+		if ends := p.cutLinks(n, longHearing); len(ends) == 1 {
+			return p.verdictOnCut(n, ends, accusers)
+		}
 		return "", ""
 	case len(n.received) > 0 && n.mostOfItsPeers(sound):
 		return n.received[0].fault, fmt.Sprintf("%d of its %d peers found it %s", len(sound), len(n.peers), n.symptom())
 	}
-	if ends := p.cutLinks(n); len(ends) > 0 && p.isWorstEnd(n, ends, accusers) {
+	return p.verdictOnCut(n, p.cutLinks(n, linkHearing), accusers)
+}
+
+func (p *planner) verdictOnCut(n *node, ends []*node, accusers map[*node][]*node) (fault Fault, evidence string) {
+	if len(ends) > 0 && p.isWorstEnd(n, ends, accusers) {
 		return Silent, fmt.Sprintf("its link to %s stayed %s", strings.Join(namesOf(ends), ", "), Silent)
 	}
 	return "", ""
@@ -251,7 +259,7 @@ func (n *node) symptom() string {
 // cutLinks returns the nodes at the other end of this one's complaints, and of those about it, once a silence
 // has outlasted the stalls of a lossy network. A link that is only slow or lossy still works, and is not worth a node.
 // A lasting silence is left to M2 unless both ends report, since the end that complains may be the only one alive.
-func (p *planner) cutLinks(n *node) (ends []*node) {
+func (p *planner) cutLinks(n *node, hearing leases) (ends []*node) {
 	cut := false
 	for _, k := range slices.Concat(n.made, n.received) {
 		if !k.from.reporting || !k.about.reporting {
@@ -260,7 +268,7 @@ func (p *planner) cutLinks(n *node) (ends []*node) {
 		if end := k.otherThan(n); !end.Quarantined && !slices.Contains(ends, end) {
 			ends = append(ends, end)
 		}
-		cut = cut || k.fault == Silent && p.passed(k.since, linkHearing)
+		cut = cut || k.fault == Silent && p.passed(k.since, hearing)
 	}
 	if !cut {
 		return nil
