@@ -27,8 +27,8 @@ func amidEveningOut(r *run) {
 	})
 	r.setLanes(r.managers(), r.nodes(), withheld)
 	o := r.planOutage("a death amid moves of heads")
+	r.sleep(2.5) // The planner leaves a chain alone for two leases after a join.
 	r.await("a head to be moved", func(s *control.Status) bool { return len(o.headsMoved(s)) > 0 })
-	r.sleep(1) // More moves follow the first.
 	o.dead = r.managers().without(r.leader())
 	o.begin()
 	frozen, err := r.askStatus()
