@@ -10,7 +10,7 @@ Scripts: none. **The test was wrong, and is replaced.** The two faults of the pr
   A learner waits to join while its node loads other chains, and heads are evened out after that. Loads are also sampled anew every 5 s. Neither is a fault, and no status can promise that they are over.
   CI's own output was cut short, so that this was its cause is inferred from the same error after the same time.
 - **Options.** A longer calm only makes the race rarer, and changes the test's timing. Pausing the planner needs a switch in the product.
-- **Fix.** Once the views have spread, and before the outage is judged, the drill looks whether any has changed. If so, and no node knows a view that lacks a member, it restores the cluster and stages
+- **First fix, since replaced (below).** Once the views have spread, and before the outage is judged, the drill looks whether any has changed. If so, and no node knows a view that lacks a member, it restores the cluster and stages
   the same outage again, with the same victims, three times at most. The last is judged in any case. A removal is never excused, so a manager that acts without its majority still fails the drill.
   An abandoned outage stays in the record, which is checked for every promise of safety, and must take writes again in time.
   A run in which the planner is still has the same steps, limits, load and seed as before.
@@ -33,5 +33,6 @@ Staging an outage up to three times was a retry, and it excused views. It is gon
 - **The unsettled outage is an act of its own,** `amidEveningOut`. A node restarts, and no node hears the managers while they move heads to the ends of their chains.
   Then the majority goes, the member of most of those chains dies, and only then do the nodes hear. Every node must serve each chain's clean keys, and its scan and feed
   unless a write is in doubt. That is counted before any marker exists, since a marker would pass for one.
-- **Chance is left in one place.** How many of those chains have only a marker in doubt depends on the writes under way: 10 of 10, 2 of 10, 9 of 17 and 0 of 4 in four stagings.
+- **Chance is left in one place.** How many of those chains have only a marker in doubt depends on the writes under way: from 0 of 4 to 13 of 15 as the staging was improved, and 10 of 11 and 13 of 15 in its last form, at a light load.
+  With the feed's fix taken out, the act failed with the very error that CI saw, after 2.91 s.
   It is a figure and not a claim, since the drill would otherwise fail by chance. `TestAMarkerInDoubtHoldsUpNoPageOfTheFeed` covers the bug in every run.
