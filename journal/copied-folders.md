@@ -1,5 +1,7 @@
 # Telling a folder from its copy
 
+For managers, [notices](notices.md) have replaced all of this. Nodes still use the inode and the machine ID, and take a used folder with no record for a copy.
+
 **The problem.** Three bugs each came with a proof that two histories look the same: [managers on old disks](bugs/known_managers_forget_fork.md),
 [twins](bugs/known_twins_fork.md), and [the last write of a returning disk](bugs/known_returning_disk_cut.md). Each proof compares the bytes in the folders, and the messages.
 In each, the bad history has a copied folder and the good one has none, and the file system knows that.

@@ -53,7 +53,7 @@ Only the tail knows that key's fate, and a node that has lost its link or its pl
 
 **`TestRandomDamageOnEveryReplica` went by the store's own holes.** It now also compares those with the bits that it flipped, and fails if a store gives up a key whose bytes are sound. What it only logs is what no store has.
 
-**The simulator keeps a leader that has forgotten from using a view's number again.** That is [an assumption](bugs/known_managers_forget_fork.md), whose failure `test/known` shows on real processes, so the excuse has to stay: no promise holds after a fork.
+**The simulator keeps a leader that has forgotten from using a view's number again.** It does so in the story that also wipes nodes, since no promise holds after a fork. [Another story](notices.md#the-simulator) keeps their disks, and has no such excuse.
 The simulator first checks that no node had told the leader better. `TestNeitherOfTwoHistoriesTakesWrites` covers what follows a fork.
 
 **The audit starts each episode on a whole cluster.** It wipes up to four nodes, which is within promise 1 only if every chain has five members. What happens otherwise is [a limit](bugs/known_removed_member_no_survivor.md) with a script of its own.

@@ -9,10 +9,10 @@ hold. The rules are those of [the protocol](../docs/protocol.md).
 - While the manager has no majority, a chain with silent members refuses these reads, since a silent member might be a survivor that the managers are carrying on with:
   - those of the keys that were being written when its *tail* fell silent, and then also scans and the feed, which read every key;
   - those of the slots that it was just handing over in a split or merge when its tail fell silent, if the other chain serves no reads either;
-  - all, if three members are silent (two, with `replicas` 3 or 4), or half of the witnesses, or every manager. With nine or more witnesses, it takes over a third of those (at least `replicas`) as well as every manager.
-    A witness or manager that has restarted during the outage counts as silent. A cluster with a lone manager has no witnesses.
-- With nine or more witnesses, a chain that loses three or four members while at most four witnesses are left (five of more than twelve) waits until another
-  returns or is declared lost, even if every manager runs (V7).
+  - all, if three members are silent (two, with `replicas` 3 or 4), or half of the witnesses.
+    A witness that has restarted during the outage counts as silent. A cluster with a lone manager has no witnesses.
+- A chain that loses a member along with most witnesses, or most members along with half of the witnesses, waits until more
+  return or are declared lost, even if every manager runs (M11).
 - A chain that is about to be taken over by one or two members, when the majority goes, reads nothing until it is back (V7). That takes a majority
   lost within the few milliseconds, or at most the lease, between the bar and the view, just after a chain of four has lost two members, or one of five has lost three.
 - While a manager is down, the others are a majority only together with most of their witnesses, which are up to 15 nodes (M3). A dead witness
@@ -26,9 +26,7 @@ hold. The rules are those of [the protocol](../docs/protocol.md).
   - A majority of the managers has forgotten or missed a change, and so has everyone who answers them as they start. Either every manager's disk is old, and no witness
     that knows better runs at that moment; or most of the witnesses are old or empty too, or were declared lost. A lone manager has no witnesses.
   - No node that knows of the change has reported to the leader yet.
-  - A chain can be carried on from its old view without such a node. Either a member has been running, cut off, ever since then, and so have half of the witnesses
-    (or the managers' folders were put back with no trace: M11); or every member that knew better has lost its disk or been declared lost.
-    If three members have been running, cut off, ever since a takeover, they can serve old values without any new view, if most of their witnesses never heard of the bar, or have old disks too.
+  - The members and witnesses that knew better have lost their disks too, or were declared lost. The [notices](notices.md#what-is-left) list the rarer ways.
 
   That chain then serves old values, and takes writes, beside its true successor. Nothing within reach can tell. The alarm comes when the first node that knows
   better reports (within 32 changes of leader). It stops the writes and reads of every member that reaches a manager. A rebuild then keeps the history

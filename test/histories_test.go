@@ -3,7 +3,6 @@ package test
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
-	"github.com/tallow-arcade/picket/internal/sys/origin"
 )
 
 // startLeftBehind returns a cluster that has been killed. The key is "old" on n1
@@ -190,13 +188,6 @@ func TestNeitherOfTwoHistoriesTakesWrites(t *testing.T) {
 		p.Pause()
 	}
 	rollBack()
-	for _, m := range f.Managers() { // Like snapshots of devices, the folders then do not show as copies, and M11 lets the fork happen.
-		anchor, err := origin.Of(m.Dir)
-		must(t, err)
-		log, err := origin.OfFile(filepath.Join(m.Dir, "raft.db"))
-		must(t, err)
-		must(t, origin.Keep(m.Dir, origin.Stamp{File: anchor.File + " " + log, Mount: "an earlier boot"}))
-	}
 	startEach(t, append(f.Managers(), f.first[0])...)
 	picket(t, f.Cluster, "node", "lost", f.first[1].Name, f.first[2].Name)
 	f.set("other")

@@ -26,7 +26,8 @@ type nodeLostCommand struct {
 
 func (c *nodeLostCommand) Help() string {
 	return "Lost means powered off or wiped. A chain that lost all its members at once waits for every one of them, " +
-		"because any might hold the last writes. This tells it to go on without these nodes, and so do managers that wait for them as witnesses. " +
+		"because any might hold the last writes. This tells it to go on without these nodes, and so do chains and managers that wait for them as witnesses. " +
+		"A node that runs on an empty folder may be named while a chain waits for its disk, and goes on running. " +
 		"A chain never starts again from the copy of a node that had left it. " +
 		"But if a node in fact still runs, or the other members are on old disks, acknowledged writes can be lost."
 }

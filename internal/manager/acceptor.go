@@ -42,10 +42,6 @@ type acceptor struct {
 	process, reached uint64
 	astray           bool               // see control.NoteReply
 	uprooted         *control.Uprooting // likewise, as of its last answer
-	// sure says that it is a manager which has called as one that is sure of its disk (M11).
-	sure bool
-	// files are what that manager last said of its folder. They are nil until it has called.
-	files *control.Files
 }
 
 type holdFunc func(context.Context, control.NoteRequest) (control.NoteReply, error)
@@ -133,7 +129,6 @@ func (n *noteReplicator) replicateTo(ctx context.Context, to notes.Acceptor, a *
 		request := control.NoteRequest{Manager: self.Manager, Sender: self.Sender, Managers: self.Managers, To: self.To, Peers: self.Peers,
 			Placed: self.Placed, Group: n.keeper.Note().Panel.Group, Note: n.keeper.Outgoing(), Knows: format.Known}
 		request.Note.Term = max(request.Note.Term, n.foreseen)
-		request.Unsure, request.Files = n.unsure.Load() || request.OnlyReads(), n.files // The floor may yet show a folder to be old.
 		asked := time.Now()
 		n.mu.Unlock()
 		call, cancel := context.WithTimeout(ctx, n.timing().Dial(noteTimeout))

@@ -25,7 +25,6 @@ func (m *manager) controlAPI() http.Handler {
 	mux.Handle(control.SessionPath, transport.Only(transport.Server, m.hub))
 	mux.Handle(control.PulsePath, transport.Only(transport.Server, control.AnswerPulses(m.stance)))
 	mux.Handle(control.NotesPath, transport.Only(transport.Server, control.Handle(m.holdNote)))
-	mux.Handle(control.ArbiterPath, transport.Only(transport.Server, control.Handle(m.answerAsArbiter)))
 	mux.Handle(control.BriefingPath, transport.Only(transport.Server, control.Handle(m.brief)))
 	mux.Handle(control.StatusPath, control.Handle(m.status))
 	mux.Handle(control.TopPath, control.Handle(m.busiest))

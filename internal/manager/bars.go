@@ -7,32 +7,34 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
 	"github.com/tallow-arcade/picket/internal/protocol/arbiter"
-	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
-// barRepeat is how often an arbiter is asked again whether its promises have run out.
+// barRepeat is how often a witness is asked again whether its promises have run out, or to store a notice.
 const barRepeat = 25 * time.Millisecond
 
-// spreadBars takes the stored bars to the arbiters, and their answers to the planner (V7).
-// It sends nothing unless a takeover is waiting.
+// spreadBars takes the stored bars and notices to the witnesses, and their answers to the planner (V7, M11).
+// It sends nothing unless a view is waiting.
 func (m *manager) spreadBars(ctx context.Context) {
 	arbiters := control.NewArbiterClient(ctx, m.Network)
 	defer arbiters.Wait()
 	for {
 		var repeat <-chan time.Time
 		m.observer.look(func(s *state, v sight) {
-			for to, views := range v.seen.PendingBars(s.Plan) {
-				addr := s.Plan.Nodes[to.Name].Addr
-				if to.Manager {
-					addr = m.roster.addr(to.Name)
-				}
-				request := control.ArbiterRequest{Cluster: s.Plan.Settings.Cluster, To: to, Bar: true, Views: views, Knows: s.Plan.History(),
-					From: m.noteReplicator.introduce(to.Name).Sender}
-				arbiters.Call(addr, request, func(released []view.Ref) {
-					m.observer.hearReleased(to, released)
+			call := func(name string, request control.ArbiterRequest, answered func([]view.Ref)) {
+				request.Cluster, request.To, request.Knows = s.Plan.Settings.Cluster, view.Arbiter{Name: name}, s.Plan.History()
+				request.From = m.noteReplicator.introduce(name).Sender
+				arbiters.Call(s.Plan.Nodes[name].Addr, request, func(views []view.Ref) {
+					answered(views)
 					m.reported.Wake()
 				})
 				repeat = time.After(barRepeat)
+			}
+			for name, views := range v.seen.PendingNotices(s.Plan) {
+				request := control.ArbiterRequest{Notice: true, Views: views[:1]} // One history covers them all.
+				call(name, request, func([]view.Ref) { m.observer.hearStored(name, s.Plan) })
+			}
+			for name, views := range v.seen.PendingBars(s.Plan) {
+				call(name, control.ArbiterRequest{Bar: true, Views: views}, func(released []view.Ref) { m.observer.hearReleased(name, released) })
 			}
 		})
 		select {
@@ -47,26 +49,8 @@ func (m *manager) spreadBars(ctx context.Context) {
 // brief answers an arbiter that has just started (L6). A leader that had been
 // deposed without knowing it could leave out a bar, so it confirms its majority first.
 func (m *manager) brief(ctx context.Context, request control.BriefingRequest) (arbiter.Briefing, error) {
-	err := m.majority.confirm(ctx)
-	check := plan.MayBrief
-	if request.Unsure {
-		check = plan.Vouch
-	}
-	if err == nil {
-		m.observer.look(func(s *state, v sight) { err = check(s.Plan, v.seen) })
-	}
-	if err != nil {
+	if err := m.majority.confirm(ctx); err != nil {
 		return arbiter.Briefing{}, err
 	}
 	return m.machine.state().Plan.Brief(request.From, request.Knows)
-}
-
-// awaitBriefing makes this manager an arbiter.
-func (m *manager) awaitBriefing(ctx context.Context) {
-	m.arbiter.AwaitBriefing(ctx, m.Network, func() (managers []string, knows view.History) {
-		for _, name := range m.roster.names {
-			managers = append(managers, m.roster.addr(name))
-		}
-		return managers, m.machine.state().Plan.History()
-	})
 }

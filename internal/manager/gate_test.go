@@ -24,7 +24,7 @@ func TestARequestTravelsBesideItsNoteAndItsAnswerWaits(t *testing.T) { // M3
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				n := &noteReplicator{keeper: notes.NewKeeper([]string{"m2"}, 0, notes.Panel{}), number: 1, news: make(chan struct{})}
+				n := &noteReplicator{keeper: notes.NewKeeper([]string{"m2"}, 0, notes.Panel{}), news: make(chan struct{})}
 				hold := func(note notes.Note) {
 					n.update(func() {
 						n.keeper.Record(notes.Acceptor{Name: "m2", Manager: true}, &note)

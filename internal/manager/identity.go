@@ -2,7 +2,6 @@ package manager
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -54,23 +53,4 @@ func (n *noteReplicator) admit(c control.Caller, onlyReads bool) error {
 		return refusal
 	}
 	return nil
-}
-
-// answerAsArbiter takes no bars from a copy of a manager (I5).
-func (m *manager) answerAsArbiter(ctx context.Context, request control.ArbiterRequest) (control.ArbiterReply, error) {
-	if request.Bar && !m.noteReplicator.heeds(request.From) {
-		return control.ArbiterReply{}, control.Errorf(control.Unavailable, "%s knows no manager at %s", m.Name, request.From.Addr)
-	}
-	return m.arbiter.Answer(ctx, request)
-}
-
-func (n *noteReplicator) heeds(sender control.Sender) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, a := range n.managers {
-		if a.reached == sender.Process {
-			return true
-		}
-	}
-	return sender.Process == 0 || sender.Process == n.hub.Process() || n.roster.hasAny([]string{sender.Addr})
 }

@@ -82,8 +82,6 @@ func TestBothOfAManagersPortsCheckTheCaller(t *testing.T) {
 	if raftPort, notes := call(func(c *control.Caller) { c.Addr, c.Peers = "copy:1", []string{"copy:1", "copy:2"} }); raftPort == nil || notes == nil {
 		t.Errorf("a copy of a manager that is down got %v and %v", raftPort, notes)
 	}
-	bar := control.ArbiterRequest{Bar: true, From: control.Sender{Process: 1, Addr: "copy:1"}}
-	wantError(t, c.admin.Call(c.ctx(), c.peers["m2"], control.ArbiterPath, bar, new(control.ArbiterReply)), "knows no manager at")
 
 	conn, err := transport.TCP{}.Dial(c.ctx(), view.RaftPort.At(c.peers["m2"]))
 	c.check(err)

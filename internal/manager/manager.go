@@ -62,7 +62,6 @@ type manager struct {
 	hub            *control.Hub
 	observer       *observer
 	majority       *majority
-	arbiter        *control.Arbiter
 	reported       wait.Signal // the planner has news
 	committed      wait.Signal // the state has changed
 	failed         chan error  // the manager cannot go on
@@ -115,7 +114,6 @@ func Run(ctx context.Context, options Options) error {
 	m := &manager{Options: options, roster: roster, folder: folder, reported: wait.NewSignal(), committed: wait.NewSignal(),
 		failed: make(chan error, 1)}
 	m.writes.before = options.beforeWrite
-	m.arbiter = control.NewArbiter(view.Arbiter{Name: options.Name, Manager: true})
 	m.client = control.NewClient(nil, options.Network)
 	defer m.client.Close()
 	m.majority = newMajority(len(options.Peers))
@@ -125,7 +123,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	m.machine = newMachine(m.applied)
-	m.observer = newObserver(m.hub, m.machine, roster.names, m.noteReplicator.replaced)
+	m.observer = newObserver(m.hub, m.machine)
 	if err := folder.replay(m.machine); err != nil {
 		return err
 	}
@@ -158,7 +156,6 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 	var parts sync.WaitGroup
 	defer parts.Wait()
 	defer stop()
-	stamp := m.vouchForFolder()
 	parts.Go(func() {
 		monitor.Serve(alive, listeners[view.ControlPort], monitor.ControlConnections, m.controlAPI(), m.Logger)
 	})
@@ -166,7 +163,6 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 		monitor.Serve(alive, listeners[view.ManagerAdminPort], monitor.AdminConnections, m.adminSite(), m.Logger)
 	})
 	go m.watchSpace(alive)
-	parts.Go(func() { m.noteReplicator.recorder.run(alive) })
 	parts.Go(func() { m.noteReplicator.run(alive) })
 	parts.Go(func() { refusal = m.noteReplicator.awaitRefusal(alive); quit() })
 
@@ -197,11 +193,6 @@ func (m *manager) run(ctx context.Context, listeners []net.Listener) (err error)
 	parts.Go(func() { m.followLeadership(alive, r) })
 	parts.Go(func() { m.timers.watchLeader(alive) })
 	parts.Go(func() { m.followStances(alive) })
-	parts.Go(func() { m.awaitBriefing(alive) })
-	parts.Go(func() {
-		m.awaitVouching(alive, stamp)
-		m.watchAnchor(alive, stamp)
-	})
 
 	select {
 	case <-ctx.Done():

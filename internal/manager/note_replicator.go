@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/model/format"
@@ -29,17 +28,12 @@ type noteReplicator struct {
 	network      transport.Network
 	locate       func(node string) (addr string)
 	timing       func() view.Timing
-	unsure       *atomic.Bool // M11
-	recorder     *recorder    // M11
 	logger       *slog.Logger
 	panelChanged wait.Signal // the panel has changed
 
 	mu        sync.Mutex
 	keeper    *notes.Keeper
-	files     control.Files // M11
-	number    uint64        // the highest NextEpoch that a run on this folder has sent; see numberFolder
-	unstored  uint64        // the last such number that the disk has refused
-	foreseen  uint64        // see foresee
+	foreseen  uint64 // see foresee
 	managers  map[string]*acceptor
 	witnesses map[string]*acceptor
 	news      chan struct{} // closed and replaced when the note grows, or an acceptor answers or fails
@@ -53,7 +47,6 @@ func newNoteReplicator(m *manager) (*noteReplicator, error) {
 	}
 	own, err := folder.notes.Hold(control.NoteRequest{Manager: roster.self})
 	n := &noteReplicator{roster: roster, held: folder.notes, hub: m.hub, client: m.client, network: m.Network, locate: m.locate, timing: m.timing, logger: m.Logger,
-		recorder: &recorder{dir: m.Dir, logger: m.Logger}, unsure: &m.arbiter.Unsure, number: own.NextEpoch,
 		panelChanged: wait.NewSignal(), keeper: notes.NewKeeper(roster.others(), term, own.Panel),
 		managers: map[string]*acceptor{}, witnesses: map[string]*acceptor{}, news: make(chan struct{})}
 	for _, name := range roster.others() {
@@ -65,9 +58,6 @@ func newNoteReplicator(m *manager) (*noteReplicator, error) {
 // hold keeps another manager's note.
 func (n *noteReplicator) hold(request control.NoteRequest) (held notes.Note, err error) {
 	if err := n.admit(request.Caller(), request.OnlyReads()); err != nil {
-		return held, err
-	}
-	if err := n.hearOfFolder(request); err != nil {
 		return held, err
 	}
 	request.Group = "" // A manager with an empty disk must find its note without it.
@@ -164,7 +154,6 @@ func (n *noteReplicator) update(change func()) {
 	defer n.mu.Unlock()
 	epoch, sent := n.keeper.Note().Panel.Epoch, n.keeper.Outgoing()
 	change()
-	n.numberFolder()
 	newPanel := n.keeper.Note().Panel.Epoch != epoch
 	if newPanel {
 		n.panelChanged.Wake()

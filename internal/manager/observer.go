@@ -13,10 +13,8 @@ import (
 // observer hands the nodes' reports to the planner. It fetches them when they are
 // needed, so that no node's stream ever waits for a round of planning.
 type observer struct {
-	hub      *control.Hub
-	machine  *machine
-	managers []string
-	replaced func() plan.Replaced
+	hub     *control.Hub
+	machine *machine
 
 	mu       sync.Mutex
 	term     uint64 // the term in which this manager leads, or 0
@@ -25,8 +23,8 @@ type observer struct {
 	heard    map[string]control.Heard // what seen has been given
 }
 
-func newObserver(hub *control.Hub, machine *machine, managers []string, replaced func() plan.Replaced) *observer {
-	o := &observer{hub: hub, machine: machine, managers: managers, replaced: replaced}
+func newObserver(hub *control.Hub, machine *machine) *observer {
+	o := &observer{hub: hub, machine: machine}
 	o.lead(0)
 	return o
 }
@@ -39,10 +37,16 @@ func (o *observer) lead(term uint64) {
 	o.timeline = max(rand.Uint32(), 1)
 }
 
-func (o *observer) hearReleased(by view.Arbiter, views []view.Ref) {
+func (o *observer) hearReleased(by string, views []view.Ref) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.seen.HearReleased(by, views)
+}
+
+func (o *observer) hearStored(by string, s *plan.State) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.seen.HearStored(by, s)
 }
 
 // sight is the observer's knowledge, lent for the length of one call.
@@ -55,15 +59,13 @@ type sight struct {
 }
 
 func (o *observer) look(use func(*state, sight)) {
-	replaced := o.replaced()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.seen.Doubt(replaced)
 	// In the other order, a report could know a view that the state does not (M4).
 	reports := o.hub.Heard()
 	current := o.machine.state()
 	s := current.Plan
-	o.seen.Appoint(current.Witnesses, o.managers)
+	o.seen.Appoint(current.Witnesses)
 	for _, heard := range reports {
 		name, cluster := heard.Report.Node.Name, heard.Report.Cluster
 		stranger := s.Initialized() && cluster != "" && cluster != s.Settings.Cluster

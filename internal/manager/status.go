@@ -194,7 +194,7 @@ func chainStatuses(s *plan.State, v sight, diagnoses []plan.Diagnosis, leading b
 		// A short chain's head cannot know that its question would go unanswered (W5).
 		permitted := leading || s.Settings.ShortChainWrites || len(c.View.Members) >= s.Settings.SizesOf(&c.View).Replicas
 		chain := control.ChainStatus{ID: c.View.Chain, View: c.View.Number, Members: c.View.Nodes(), Learners: []string{},
-			Writable: d.Writable && permitted, Health: string(d.Health), Problem: d.Problem, Lost: d.Lost, Keepers: d.Keepers,
+			Writable: d.Writable && permitted, Health: string(d.Health), Problem: d.Problem, Lost: d.Lost, WaitingFor: d.WaitingFor, Keepers: d.Keepers,
 			Open: c.View.Number > 0 && c.Opened == c.View.Number, Recovering: c.Recovering, FormerHeads: c.FormerHeads}
 		chain.Keys, chain.Bytes, chain.ReadsPerSecond, chain.WritesPerSecond = d.Keys, d.Bytes, d.Reads, d.Writes
 		if !d.Until.IsZero() {

@@ -15,7 +15,7 @@ import (
 // home is where a node's folder was last used. A folder that turns up as other files, or under another system, may be a copy.
 // Its original may then still be in use (I9), or have later writes (C5).
 type home struct {
-	File     string   `json:"file"`   // see origin.Stamp
+	File     string   `json:"file"`   // see origin.Of
 	System   string   `json:"system"` // a hash of /etc/machine-id
 	Managers []string `json:"managers"`
 	Restored bool     `json:"restored,omitempty"` // see view.NodeReport
@@ -30,18 +30,19 @@ func (h home) isRestoredFrom(last home) bool {
 // findHome compares the folder with the last process's, and stores the outcome. A full disk must not stop the node,
 // so the record may still be owed.
 func (n *node) findHome() (h home, owed bool) {
-	stamp, err := origin.Of(n.Dir)
+	file, err := origin.Of(n.Dir)
 	if err != nil {
 		n.Logger.Warn("cannot tell whether this folder is a copy", "error", err)
 		return home{}, false
 	}
 	system, _ := os.ReadFile("/etc/machine-id") // Most containers have none.
-	h = home{File: stamp.File, System: fmt.Sprintf("%x", sha256.Sum256(system)), Managers: n.Managers}
+	h = home{File: file, System: fmt.Sprintf("%x", sha256.Sum256(system)), Managers: n.Managers}
 	last, err := origin.Recall[home](n.Dir)
 	if err != nil {
 		n.Logger.Warn("cannot read where this folder was last used, so it counts as a copy", "error", err)
 	}
-	h.Restored = err != nil || last != nil && h.isRestoredFrom(*last)
+	// A used folder with no record is from before such records were kept, and nothing tells it from a copy.
+	h.Restored = err != nil || last == nil && !n.beganEmpty || last != nil && h.isRestoredFrom(*last)
 	return h, n.keepHome(h)
 }
 

@@ -10,6 +10,8 @@ import (
 func TestACopiedFolderCountsAsRestoredUntilItHasRejoined(t *testing.T) {
 	restored := func(dir, manager string) bool {
 		n := &node{Options: Options{Dir: dir, Managers: []string{manager}, Logger: slog.New(slog.DiscardHandler)}}
+		entries, _ := os.ReadDir(dir)
+		n.beganEmpty = len(entries) == 0
 		n.findHome()
 		return n.restored.Load()
 	}
@@ -34,6 +36,12 @@ func TestACopiedFolderCountsAsRestoredUntilItHasRejoined(t *testing.T) {
 	}
 	if restored(copyOf(), "other:1") {
 		t.Error("a node of a copied cluster counts as restored")
+	}
+	if err := os.Remove(filepath.Join(original, "origin.json")); err != nil {
+		t.Fatal(err)
+	}
+	if !restored(original, "m:1") {
+		t.Error("a used folder with no record passes for the original")
 	}
 }
 

@@ -13,5 +13,4 @@ Scripts: `dusk_rolled_back_managers_keep_gone_rival`. **Fixed,** from format 10.
   old managers drop, which mends `node forget`, but loses the halt for good if the node is down at the next upgrade.
   The node could list the heirs as stored, which old managers heed only if it runs no replica of them.
 - **Test.** `TestRollFromFormat9` sees that release's manager refused after the upgrade.
-- **What is left.** Until `picket upgrade`, a roll-back must stay possible, and brings that release's planner back.
-  `test/known/dusk_rolled_back_managers_keep_gone_rival.py` now stays at format 9, and is expected to fail.
+- **What is left.** Nothing, since a cluster can no longer be rolled back to that release.

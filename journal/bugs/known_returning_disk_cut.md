@@ -10,6 +10,7 @@ Scripts: `known_returning_disk_cut`, `known_learner_ahead_erased`, and against t
   and an apply that comes after that frame asks for another. Such a copy now halts its chain. Only what has committed is applied, and every member of its view has that, so a power cut on true disks halts nothing.
 - **Third fix.** A node now [sees that its folder is a copy](../copied-folders.md). If C3 had only such folders to choose from, the gap says so, and any write in it halts the chain.
   The script then held. A power cut on true disks leaves no such gap, so the case of seed 2011, below, still needs no operator. The script now stages snapshots of whole devices, which do not show as copies.
+- **Fourth fix.** [An empty folder is no answer](../notices.md#an-empty-folder-is-no-answer-c3), so the chain waits for the unmounted disk. What follows is left only if every member is on an old snapshot, or the true disk was declared lost.
 - **Not built: closing only the keys of an entry that is set aside.** It would cover snapshots too. But the closed keys must be agreed through the log, checked by every read and write, and carried through moves and backups,
   and a write that was merely in flight would close a wallet until an operator acts. It is the fix that is left to try.
 - **What is left.** If the old disks do not show as copies, or the returning log is damaged: a write of the last second before its node crashed, and logs that were last written below format 8. It is kept, in `aside/`, but the chain is not halted for it.
@@ -24,5 +25,5 @@ Scripts: `known_returning_disk_cut`, `known_learner_ahead_erased`, and against t
 - **Tried: write the mark at once,** not after a second. That takes a second sync for each write of a quiet node, and the reply still overtakes it: the script showed the bug in two runs of six. It was taken out.
 - **Not built.** The reply could wait until every member has synced its mark. That would close the second, for a second round of syncs and messages in every write, and a new format.
 - **Test.** `TestC5AGapSaysThatNoTrueDiskBoundsIt` in `internal/protocol/plan`, and the story with `gap-from-copies` in `internal/protocol/chain/testdata/copies`.
-  `test/known/known_returning_disk_cut.py` shows what is left; `TestTheLastWriteOfAKilledNodeHaltsAChainThatLacksIt` in `test` is the part that is mended, on real processes. `TestC5AnIdleLogSaysHowFarItIsApplied` and `TestC5ALogThatIsClosedHasMarks` in `internal/store`. `TestC5EveryRestartLeavesAGap`, `TestC5TheGapOfANodeThatHasReturnedStays`, `TestC5AGapForAMissingDiskOutlastsRoutineOnes` and `TestC5TheGapsFollowTheHistoryThatIsChosen` in `internal/protocol/plan`, `TestC7AGapThatIsForgottenLeavesADoubt` there too, the fourth story and those that say `forget` of `internal/protocol/chain/testdata/copies`, and `TestEntriesThatAreSetAsideStayUntilAnOperatorRemovesThem` in `internal/store`. Two mutants in the simulator.
+  `TestAStoppedChainWaitsForTheDiskOfAnEmptyFolder` in `test` is the script's case; `TestTheLastWriteOfAKilledNodeHaltsAChainThatLacksIt` in `test` is the part that is mended, on real processes. `TestC5AnIdleLogSaysHowFarItIsApplied` and `TestC5ALogThatIsClosedHasMarks` in `internal/store`. `TestC5EveryRestartLeavesAGap`, `TestC5TheGapOfANodeThatHasReturnedStays`, `TestC5AGapForAMissingDiskOutlastsRoutineOnes` and `TestC5TheGapsFollowTheHistoryThatIsChosen` in `internal/protocol/plan`, `TestC7AGapThatIsForgottenLeavesADoubt` there too, the fourth story and those that say `forget` of `internal/protocol/chain/testdata/copies`, and `TestEntriesThatAreSetAsideStayUntilAnOperatorRemovesThem` in `internal/store`. Two mutants in the simulator.
 - **Cost.** After a restart from copies, [a write that was only in flight halts the chain too](mirror_late_copy_halts_sound_chain.md). A chain's record grows by about 60 bytes with each restart of all its members, up to 500 as a rule, and a node syncs them before it acts. With 32 routine gaps a restart of 1,200 chains took 7.6 s in place of 1.5, which is why there are eight. A write that really was in flight can be reported as set aside, and so can a harmless copy that is older than the forgotten gaps and the members' feeds. A node with no room for that keeps its copy, and does not rejoin that chain. Marks take 26 bytes for each chain in each second with writes, and at most one more sync after a burst. An idle node writes none.

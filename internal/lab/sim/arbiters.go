@@ -1,35 +1,16 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/arbiter"
-	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
-// panel is who the arbiters are. The managers' are three processes that do nothing else. They
-// stop and are cut off apart from the leader, which allows all that real managers do, and more.
+// panel is who the arbiters are.
 type panel struct {
 	witnesses []string
-	managers  []*node
-}
-
-func (w *world) startManagersArbiters() {
-	for i := range 3 {
-		n := &node{world: w, info: view.NodeInfo{Name: fmt.Sprint("arbiter", i+1)}, isManager: true}
-		n.drift()
-		w.panel.managers, w.byName[n.info.Name] = append(w.panel.managers, n), n
-		n.startAsManager()
-	}
-}
-
-func (n *node) startAsManager() {
-	n.life++
-	n.process = process{up: true, started: n.time()}
-	n.askForBriefing()
 }
 
 // appointWitnesses chooses a few nodes or all of them, so that clusters are small and large by turns.
@@ -42,7 +23,7 @@ func (w *world) appointWitnesses() {
 	w.tracef("the witnesses are to be %v", w.panel.witnesses)
 }
 
-func (n *node) asArbiter() view.Arbiter { return view.Arbiter{Name: n.info.Name, Manager: n.isManager} }
+func (n *node) asArbiter() view.Arbiter { return view.Arbiter{Name: n.info.Name} }
 
 // call runs serve at another process, and what that returns back here, unless this process has ended since.
 func (n *node) call(to *node, serve func() (answered func())) {
@@ -65,7 +46,7 @@ func (n *node) askForBriefing() {
 	n.after(100*ms, n.askForBriefing)
 	knows := n.memory
 	n.call(nil, func() func() {
-		if !n.manager.leading || plan.MayBrief(n.manager.state, n.manager.seen) != nil {
+		if !n.manager.leading {
 			return nil
 		}
 		briefing, err := n.manager.state.Brief(n.asArbiter(), knows.history)
@@ -86,7 +67,7 @@ func (r *replica) AskArbiters(v *view.View, asked time.Duration) {
 	for _, who := range v.Arbiters.All() {
 		a := r.byName[who.Name]
 		r.call(a, func() func() {
-			if a.arbiter == nil || !a.isManager && arbiter.Removed(r.info.Name, v.Ref(), a.newestView(v.Chain)) || a.arbiter.Promise(a.time(), lease, []view.Ref{v.Ref()}) == nil {
+			if a.arbiter == nil || arbiter.Removed(r.info.Name, v.Ref(), a.newestView(v.Chain)) || a.arbiter.Promise(a.time(), lease, []view.Ref{v.Ref()}) == nil {
 				return nil
 			}
 			r.oracle.checkPromise(a, v.Number, lease)
@@ -102,17 +83,14 @@ func (r *replica) AskArbiters(v *view.View, asked time.Duration) {
 
 // spreadBars is the leader's part of V7.
 func (m *manager) spreadBars() {
-	var managers []string
-	for _, n := range m.panel.managers {
-		managers = append(managers, n.info.Name)
-	}
-	m.seen.Appoint(m.panel.witnesses, managers)
+	m.seen.Appoint(m.panel.witnesses)
 	pending, seen := m.seen.PendingBars(m.state), m.seen
 	if len(pending) == 0 {
 		return
 	}
-	for _, a := range slices.Concat(m.nodes, m.panel.managers) {
-		if views := pending[a.asArbiter()]; views != nil {
+	told := memory{m.state.History(), m.state}
+	for _, a := range m.nodes {
+		if views := pending[a.info.Name]; views != nil {
 			m.transmit(nil, a, func() {
 				if a.arbiter == nil {
 					return
@@ -121,7 +99,10 @@ func (m *manager) spreadBars() {
 				for _, v := range released {
 					m.chains[v.Chain].checkRelease(a, v.Number)
 				}
-				m.transmit(a, nil, func() { seen.HearReleased(a.asArbiter(), released) })
+				if len(released) > 0 {
+					a.remember(told)
+				}
+				m.transmit(a, nil, func() { seen.HearReleased(a.info.Name, released) })
 			})
 		}
 	}
@@ -167,21 +148,6 @@ func (n *node) newestView(id view.ChainID) *view.View {
 	return &n.latest.Chain(id).View
 }
 
-// crashArbiters stops some of the managers' arbiters.
-func (w *world) crashArbiters([]*node) {
-	for _, i := range w.rand.Perm(3)[:oneOf(w, 1, 1, 2, 3)] {
-		if n := w.panel.managers[i]; n.up {
-			w.tracef("%v crashes", n)
-			n.process = process{}
-			w.until(w.aWhile(), func() {
-				w.tracef("%v restarts", n)
-				n.drift()
-				n.startAsManager()
-			})
-		}
-	}
-}
-
 // replaceWitnesses does so once, or again and again, faster than views can open.
 func (w *world) replaceWitnesses([]*node) {
 	w.appointWitnesses()
@@ -209,7 +175,7 @@ func (w *world) strand([]*node) {
 	stranded, hiddenFromThem := members[few:], append(slices.Clone(members[:few]), nil)
 	var hiddenFromLeader []*node
 	shy, remote := oneOf(w, 0, 0.3, 0.6), oneOf(w, 0, 0, 0.3)
-	for _, n := range slices.Concat(w.nodes, w.panel.managers) {
+	for _, n := range w.nodes {
 		switch {
 		case slices.Contains(members, n):
 		case w.chance(shy):

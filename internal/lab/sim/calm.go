@@ -109,7 +109,11 @@ func (w *world) checkResumption() {
 
 // checkNoneStays gives each chain the promised time to stop being idle.
 func (w *world) checkNoneStays(idle func(*oracle) bool) {
-	if !w.runUntil(resumeWithin, func() bool { return !slices.ContainsFunc(w.chains, idle) }) {
+	resumed := func() bool {
+		w.declareWitnessesLost()
+		return !slices.ContainsFunc(w.chains, idle)
+	}
+	if !w.runUntil(resumeWithin, resumed) {
 		id := slices.IndexFunc(w.chains, idle)
 		w.fail(Resumes, "chain %d is %+v", id, w.diagnose()[id])
 	}

@@ -48,7 +48,7 @@ const (
 	OnEveryDisk     Check = "an entry commits only once every member has synced it"
 	EnoughDisks     Check = "no write is taken by fewer than min-replicas members"
 	TryAgain        Check = "a write that may have happened fails only with INDOUBT"
-	NoSecondHistory Check = "managers on copied folders give no chain a second history"
+	NoSecondHistory Check = "managers that have forgotten a view give no chain a second history"
 	Horizon         Check = "the horizon never falls, and rises at most twice as fast as time"
 	OnTime          Check = "no key or field expires early, though one clock is wrong, or all jump for a while"
 	NoIdleDoubt     Check = "no member doubts the time for drift, or for a jump that is over"

@@ -17,6 +17,9 @@ const (
 	TakeoverInLargeCluster
 	TakeoverAmidNewWitnesses
 	TakeoverCalledOff
+	WitnessesDeclaredLost
+	OpenViewForgotten
+	DiskWrittenOff
 	DeposedUnaware
 	DeposedHeadAsked
 	LeaseLapsedInRead
@@ -100,9 +103,12 @@ var stateNames = [states]string{
 	ViewFromOutside:          "a view was passed on by a node outside it (V3)",
 	ReadWithoutMembers:       "a chain with silent members was required to serve reads with no majority (L5)",
 	TakeoverBarred:           "a view left out a running member after a bar (V7)",
-	TakeoverInLargeCluster:   "... with witnesses alone as arbiters",
+	TakeoverInLargeCluster:   "... with enough witnesses to outlast four members",
 	TakeoverAmidNewWitnesses: "... while the witnesses were changing",
 	TakeoverCalledOff:        "a bar was followed by a view of the same members",
+	WitnessesDeclaredLost:    "a chain waited until an operator declared witnesses lost (M11)",
+	OpenViewForgotten:        "every manager went back to before a view that had opened (M11)",
+	DiskWrittenOff:           "a chain waited until an operator declared an empty folder's disk wiped (C3)",
 	DeposedUnaware:           "a view opened while a running member had not heard of its removal",
 	DeposedHeadAsked:         "a write reached a head that a later one had replaced",
 	LeaseLapsedInRead:        "a read was admitted, and then failed its lease check (R1)",

@@ -11,6 +11,8 @@ import (
 // disk stands in for internal/store. One sync covers the appends of all chains,
 // and applying is not synced at all.
 type disk struct {
+	// unmounted says that the node runs on an empty folder, and that the operator knows its true disk to be sound.
+	unmounted bool
 	*node
 	chains map[view.ChainID]*stored
 	backup map[view.ChainID]*stored

@@ -15,7 +15,7 @@ var faults = []fault{
 	(*world).pause, (*world).cutLink, (*world).partition, (*world).partition, (*world).cutFromManager,
 	(*world).flakyNetwork, (*world).slowDisks, (*world).upsetClocks, (*world).drain,
 	(*world).takeMajority, (*world).takeMajority,
-	(*world).strand, (*world).strand, (*world).crashArbiters, (*world).replaceWitnesses,
+	(*world).strand, (*world).strand, (*world).replaceWitnesses,
 }
 
 func (w *world) crashNodes(victims []*node) {
@@ -163,13 +163,6 @@ func (w *world) partition(victims []*node) {
 		others = append(others, nil)
 	case 2:
 		victims = append(victims, nil)
-	}
-	for _, n := range w.panel.managers {
-		if w.chance(0.3) {
-			victims = append(slices.Clip(victims), n)
-		} else {
-			others = append(others, n)
-		}
 	}
 	w.sever(victims, others)
 }

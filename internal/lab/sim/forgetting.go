@@ -44,7 +44,7 @@ func (w *world) forgetting() {
 
 var forgettingFaults = []fault{
 	(*world).crashNodes, (*world).crashNodes, (*world).stopGracefully, (*world).pause, (*world).partition,
-	(*world).cutFromManager, (*world).flakyNetwork, (*world).strand, (*world).crashArbiters,
+	(*world).cutFromManager, (*world).flakyNetwork, (*world).strand,
 	(*world).crashManagers, (*world).crashManagers, (*world).cutManagerOff, (*world).blackOut, (*world).blackOut,
 	(*world).spoilNotes, (*world).spoilManagersNotes, (*world).changeWitnesses, (*world).forgetTogether, (*world).forgetTogether,
 }

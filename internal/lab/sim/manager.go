@@ -18,6 +18,10 @@ type manager struct {
 	leading bool
 	term    int
 	lastLed time.Duration // when it last had a majority, if it has none now
+	// rolledBack says that it has gone back to an earlier state, so that an alarm is right.
+	rolledBack bool
+	// tellsOnlyMembers loses the maps for all other nodes, which then know only what they were asked to store.
+	tellsOnlyMembers bool
 
 	// The leader's own.
 	seen     *plan.Observations
@@ -116,6 +120,7 @@ func (m *manager) hear(n *node, report *view.NodeReport, mapVersion uint64, memo
 
 func (m *manager) plan() {
 	m.spreadBars()
+	m.spreadNotices()
 	if m.planDue = false; m.proposed != nil {
 		return
 	}
@@ -151,7 +156,7 @@ func (m *manager) submit(changes []plan.Change) bool {
 
 func (m *manager) commit(changes []plan.Change) {
 	next, _ := m.state.Apply(plan.Sign(m.state, changes, uint32(m.term)))
-	if next.Forgotten != "" && (m.moves == nil || !m.moves.misled) {
+	if next.Forgotten != "" && !m.rolledBack && (m.moves == nil || !m.moves.misled) {
 		m.fail(NoFalseAlarm, "%s", next.Forgotten)
 	}
 	m.adopt(next)
@@ -178,11 +183,15 @@ func (m *manager) adopt(next *plan.State) {
 		if len(is.Rivals) > 0 {
 			m.fail(NoFalseAlarm, "chain %d has lost no write, but is halted for the copy on %v", id, is.Rivals)
 		}
+		if is.Notice != nil && is.Notice != was.Notice {
+			m.tracef("chain %d: notice of a view that keeps %v", id, is.Notice.Keeps)
+		}
 		if is.Bar != was.Bar {
 			m.tracef("chain %d: view %d is barred", id, is.Bar)
 			m.springBarTrap()
 		}
 		if is.View.Number != was.View.Number {
+			m.chains[id].checkOneLine(is)
 			m.chains[id].noteIssued(was, is)
 			m.chains[id].checkTakeover(before, is)
 			issued = append(issued, &is.View)
@@ -209,5 +218,8 @@ func (m *manager) adopt(next *plan.State) {
 
 func (m *manager) tell(n *node) {
 	told, state := m.current, m.state
+	if m.tellsOnlyMembers && !state.Chains[0].View.Names(n.info.Name) {
+		return
+	}
 	m.transmit(nil, n, func() { n.onMap(told, state) })
 }

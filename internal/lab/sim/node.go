@@ -21,8 +21,6 @@ type node struct {
 	disk  disk
 	// writtenOff says that the operator may declare the node lost, so no promise rests on its disk.
 	writtenOff bool
-	// isManager marks a process that is no node, but a manager's arbiter.
-	isManager bool
 
 	life int // counts the starts
 	// These number its reports: the last that it sent, and the newest that has arrived.

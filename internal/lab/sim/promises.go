@@ -51,7 +51,7 @@ func (o *oracle) checkPromise(a *node, number view.Number, lease time.Duration) 
 }
 
 func (r *replica) checkPromisee(a *node, number view.Number) {
-	if known := a.newestView(r.oracle.id); !a.isManager && known.Number > number && !slices.Contains(known.Nodes(), r.info.Name) {
+	if known := a.newestView(r.oracle.id); known.Number > number && !slices.Contains(known.Nodes(), r.info.Name) {
 		r.fail(BarHolds, "%v promises for view %d to %v, though it knows %v", a, number, r, known)
 	}
 }
@@ -98,12 +98,11 @@ func (o *oracle) checkTakeover(before *plan.State, is *plan.Chain) {
 		if 2*stay >= o.sizesOf(v).Replicas || len(v.Arbiters.Witnesses) == 0 {
 			continue
 		}
-		witnesses, managers := o.willing(before, v.Arbiters.Witnesses, v), o.willing(before, v.Arbiters.Managers, v)
-		if 2*witnesses > len(v.Arbiters.Witnesses) && (managers > 0 || len(v.Arbiters.Managers) == 0) || v.Arbiters.Alone > 0 && witnesses >= v.Arbiters.Alone {
+		if 2*o.willing(before, v.Arbiters.Witnesses, v) > len(v.Arbiters.Witnesses) {
 			o.fail(TakeoverWaits, "%v could still get a lease in view %d as %v is issued", r, v.Number, next)
 		}
 		o.reach(TakeoverBarred)
-		o.reachIf(len(v.Arbiters.Managers) == 0 || v.Arbiters.Alone > 0, TakeoverInLargeCluster)
+		o.reachIf(len(v.Arbiters.Witnesses) > 2*(o.sizesOf(v).Replicas-1), TakeoverInLargeCluster)
 		o.reachIf(!v.Arbiters.Equal(next.Arbiters), TakeoverAmidNewWitnesses)
 	}
 }
@@ -135,13 +134,10 @@ func (o *oracle) checkFenced(r *replica) {
 	}
 }
 
-// checkReadsGoOn plays the moment on a cluster at rest. One or two nodes die along with all
-// managers but one, and the other members must hold their leases for as long as that lasts.
+// checkReadsGoOn plays the moment on a cluster at rest. One or two nodes die along with the
+// managers, and the other members must hold their leases for as long as that lasts.
 func (w *world) checkReadsGoOn() {
 	w.manager.loseMajority()
-	for _, i := range w.rand.Perm(3)[:2] {
-		w.panel.managers[i].process = process{}
-	}
 	for range 1 + w.rand.IntN(2) {
 		if n := oneOf(w, w.nodes...); n.up {
 			w.tracef("%v dies along with the majority", n)
@@ -153,9 +149,6 @@ func (w *world) checkReadsGoOn() {
 		for _, o := range w.chains {
 			o.checkLeasesHeld()
 		}
-	}
-	for _, n := range w.panel.managers {
-		n.startAsManager()
 	}
 	w.manager.elect()
 	w.checkResumption()

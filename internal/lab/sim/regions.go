@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func (g *geography) regionOf(machine int) string {
 // oneWay is what distance adds to a hop. A nil node is the manager.
 func (g *geography) oneWay(from, to *node) time.Duration {
 	where := func(n *node) string {
-		if n == nil || n.isManager {
+		if n == nil {
 			return g.leaderIn
 		}
 		return n.info.Region
@@ -66,6 +67,7 @@ func (w *world) spanningRegions() {
 	w.shape.settings.MinReplicas, w.shape.settings.RequestRetention = 1, 24*time.Hour
 	w.shape.firstSizes, w.shape.keptEntries = w.shape.settings.Sizes(), oneOf[view.Seq](w, 30, 1<<20)
 	w.boot()
+	w.panel.witnesses = slices.Sorted(maps.Keys(w.byName)) // The leader spreads them over the regions.
 	w.checkSettling()
 	for name, standing := range w.manager.state.Standings {
 		if standing.Strikes > 0 {

@@ -37,9 +37,7 @@ func (w *world) stopEverything() {
 	}
 	w.queue, w.network, w.nemesis = nil, network{}, nemesis{over: true}
 	w.manager.elect()
-	for _, n := range w.panel.managers {
-		n.startAsManager()
-	}
+	w.keepWritingOff()
 }
 
 // relapse stops everything. Most nodes then start on an old or an empty disk, and the true disks turn up late.

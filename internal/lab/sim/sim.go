@@ -47,8 +47,9 @@ func (f *Failure) Error() string {
 // and one in four of the others to one whose managers have their majority while nodes are gone for good, and then to one of old disks.
 // Half of the others go on to the stories of the feed and of damaged logs, and the rest to two of an operator.
 // One in eight ends with the story of restarts from most disks.
-// One seed in 16 also has the story of the time of day, one in 32 that of shared clocks, one in 128 that of splits and merges,
-// one in 256 that of their setbacks, and one in 64 each those of three regions, of a chain's end and of copied managers.
+// One seed in 16 also has the story of the time of day, one in 32 that of shared clocks, one in 128 each those of splits and merges and of a late mount,
+// one in 256 that of their setbacks, and one in 64 each those of three regions and of a chain's end,
+// and one in eight that of managers that are rolled back.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
 	first := w.play(func() {
@@ -75,11 +76,17 @@ func Run(seed uint64, options Options) Result {
 		w.result = first
 		first = w.play(w.endingAChain)
 	}
-	if first.Failure == nil && seed%copiedManagersEvery == firstCopiedManagersSeed {
-		w = newWorld(seed, copiedManagersStory, options)
-		w.tracef("the story of copied managers begins")
+	if first.Failure == nil && seed%rollBackEvery == firstRollBackSeed {
+		w = newWorld(seed, rollBackStory, options)
+		w.tracef("the story of managers that are rolled back begins")
 		w.result = first
-		first = w.play(w.copyingManagers)
+		first = w.play(w.rollingBack)
+	}
+	if first.Failure == nil && seed%128 == 29 {
+		w = newWorld(seed, 171, options)
+		w.tracef("the story of a disk that is mounted late begins")
+		w.result = first
+		first = w.play(w.mountingLate)
 	}
 	if first.Failure == nil && seed%16 == 7 {
 		w = newWorld(seed, 9, options)

@@ -46,7 +46,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// TestSeedsWithManyWitnesses is for L5 and V7 beside more than ten witnesses, which few seeds draw by themselves.
+// TestSeedsWithManyWitnesses is for L5, V7 and M11 beside more than ten witnesses, which few seeds draw by themselves.
 func TestSeedsWithManyWitnesses(t *testing.T) {
 	summary := Campaign{Options: Options{Nodes: 12}, Seeds: *seeds / 2, Workers: runtime.GOMAXPROCS(0)}.Run(t.Context())
 	for _, r := range summary.Failures {

@@ -9,8 +9,8 @@ import (
 
 // This file stages takeovers (V7) that chance alone brings about only once in thousands of seeds.
 
-// holdUpATakeover leaves the leader with two members of a chain. It loses all other nodes and one of the managers'
-// arbiters, so that its takeover has to wait. The result is the nodes that it has lost, and the first is a member.
+// holdUpATakeover leaves the leader with two members of a chain. It loses all other nodes,
+// so that its takeover has to wait. The result is the nodes that it has lost, and the first is a member.
 func (w *world) holdUpATakeover(lasts time.Duration) (stranded []*node) {
 	members := oneOf(w, w.chains...).current.Members
 	if len(members) < 3 {
@@ -25,7 +25,7 @@ func (w *world) holdUpATakeover(lasts time.Duration) (stranded []*node) {
 			stranded = append(stranded, n)
 		}
 	}
-	w.cutBothWays(append(slices.Clip(stranded), oneOf(w, w.panel.managers...)), kept, lasts)
+	w.cutBothWays(stranded, kept, lasts)
 	return stranded
 }
 

@@ -56,8 +56,8 @@ func (w *world) startProcesses() {
 	for i := range w.shape.nodes {
 		w.addNode(i % w.shape.machines)
 	}
-	w.startManagersArbiters()
 	w.appointWitnesses()
+	w.after(200*ms, w.keepWritingOff)
 }
 
 // boot starts the processes and the clients.

@@ -7,7 +7,7 @@ import "slices"
 type Arbiters struct {
 	// Witnesses are nodes. A lease needs most of them.
 	Witnesses []string `json:"witnesses,omitempty"`
-	// A lease needs any one of the Managers too, if there are any. They are named where witnesses are few, or many.
+	// A lease needs any one of the Managers too, if there are any. Only managers of format 10 name them.
 	Managers []string `json:"managers,omitempty"`
 	// Alone is how many witnesses can give a lease with no manager, or 0 if not even all can.
 	Alone int `json:"alone,omitempty"`

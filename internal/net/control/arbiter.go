@@ -6,7 +6,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
@@ -26,7 +25,7 @@ const (
 	maxArbiterCalls = 2
 )
 
-// ArbiterRequest is a node's ask for promises (L5), or the leading manager's bars (V7).
+// ArbiterRequest is a node's ask for promises (L5), or the leading manager's bars (V7) or notices (M11).
 type ArbiterRequest struct {
 	Cluster string `json:"cluster"`
 	// To guards against a process that has inherited an address. A node leaves
@@ -34,11 +33,13 @@ type ArbiterRequest struct {
 	To    view.Arbiter `json:"to"`
 	Bar   bool         `json:"bar,omitempty"`
 	Views []view.Ref   `json:"views"`
+	// Notice asks the witness to store Knows, and then to list Views. It is sent from format 11 on.
+	Notice bool `json:"notice,omitempty"`
 	// Asker is the node that asks for promises. An earlier release leaves it out.
 	Asker string `json:"asker,omitempty"`
-	// From is the manager that bars.
+	// From is the manager that bars, or gives notice.
 	From Sender `json:"from,omitzero"`
-	// Knows is the history of the map that has the bars.
+	// Knows is the history of the map that has the bars or notices.
 	Knows view.History `json:"knows,omitzero"`
 	// Lease is how long the promises are to last (L7).
 	Lease time.Duration `json:"lease,omitempty"`
@@ -79,16 +80,12 @@ type ArbiterReply struct {
 type BriefingRequest struct {
 	From  view.Arbiter `json:"from"`
 	Knows view.History `json:"knows"`
-	// Unsure asks for a refusal unless the nodes have borne the leader's state out (M11).
-	Unsure bool `json:"unsure,omitempty"`
 }
 
-// Arbiter puts an arbiter.Arbiter on the network. Every node and every manager has one.
+// Arbiter puts an arbiter.Arbiter on the network. Every node has one.
 type Arbiter struct {
 	// Newest, if set, returns the newest view that this process knows of a view's chain. It may return nil if that is no newer, and must not block.
 	Newest func(view.Ref) *view.View
-	// Unsure makes it take bars up, but release none (M11).
-	Unsure atomic.Bool
 
 	self    view.Arbiter
 	started time.Duration
@@ -136,11 +133,8 @@ func fetchBriefing(ctx context.Context, c *Client, request BriefingRequest) (arb
 func (a *Arbiter) Answer(_ context.Context, request ArbiterRequest) (reply ArbiterReply, _ error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	anyManager := a.self.Manager && !request.Bar && request.To == view.Arbiter{Manager: true}
 	switch now := leaseclock.Now() - a.started; {
-	case a.logic == nil || request.Cluster != a.cluster || request.To != a.self && !anyManager:
-	case request.Bar && a.Unsure.Load():
-		a.logic.Bar(now, request.Views)
+	case a.logic == nil || request.Cluster != a.cluster || request.To != a.self:
 	case request.Bar:
 		reply.Views = a.logic.Bar(now, request.Views)
 	default:
@@ -162,10 +156,15 @@ func (a *Arbiter) Serve(conn net.Conn, session *Session) {
 	stream := newStream(conn, conn)
 	for {
 		var request ArbiterRequest
-		if stream.receive(&request, 2*arbiterIdle) != nil || request.Bar && !session.Heeds(request.From) {
+		if stream.receive(&request, 2*arbiterIdle) != nil || (request.Bar || request.Notice) && !session.Heeds(request.From) {
 			return
 		}
-		reply, _ := a.Answer(context.Background(), request)
+		var reply ArbiterReply
+		if !request.Notice {
+			reply, _ = a.Answer(context.Background(), request)
+		} else if request.To == a.self && session.takeNotice(request.Knows) {
+			reply.Views = request.Views
+		}
 		// The next run must take no briefing from managers that have forgotten this bar (L6).
 		if request.Bar && len(reply.Views) > 0 && session.remember(request.Knows) != nil {
 			return

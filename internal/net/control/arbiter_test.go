@@ -17,7 +17,7 @@ import (
 
 // An answer from the wrong process would be counted for one that has made no promise, or holds no bar.
 func TestAnArbiterAnswersOnlyForItself(t *testing.T) {
-	n1, m1, anyManager := view.Arbiter{Name: "n1"}, view.Arbiter{Name: "m1", Manager: true}, view.Arbiter{Manager: true}
+	n1, anyManager := view.Arbiter{Name: "n1"}, view.Arbiter{Manager: true}
 	for _, test := range []struct {
 		what    string
 		self    view.Arbiter
@@ -28,9 +28,8 @@ func TestAnArbiterAnswersOnlyForItself(t *testing.T) {
 		{"an ask from another cluster", n1, ArbiterRequest{Cluster: "theirs", To: n1}, false},
 		{"an ask for another witness", n1, ArbiterRequest{Cluster: "ours", To: view.Arbiter{Name: "n2"}}, false},
 		{"a node, asked as any manager", n1, ArbiterRequest{Cluster: "ours", To: anyManager}, false},
-		{"a manager, asked as any", m1, ArbiterRequest{Cluster: "ours", To: anyManager}, true},
-		{"a bar", m1, ArbiterRequest{Cluster: "ours", To: m1, Bar: true}, true},
-		{"a bar for another manager", m1, ArbiterRequest{Cluster: "ours", To: view.Arbiter{Name: "m2", Manager: true}, Bar: true}, false},
+		{"a bar", n1, ArbiterRequest{Cluster: "ours", To: n1, Bar: true}, true},
+		{"a bar for another witness", n1, ArbiterRequest{Cluster: "ours", To: view.Arbiter{Name: "n2"}, Bar: true}, false},
 	} {
 		a := NewArbiter(test.self)
 		test.request.Views = []view.Ref{{Number: 1}}
@@ -100,5 +99,42 @@ func TestAWitnessKnowsTheMapOfABarBeforeItReleasesIt(t *testing.T) {
 	}
 	if kept, _ := load[view.History](dir, historyFile); kept == nil || kept.Version != 6 {
 		t.Errorf("its disk has %+v", kept)
+	}
+}
+
+func TestAWitnessTakesANoticeOnlyOnceItIsStoredAndOnlyOfItsOwnLine(t *testing.T) {
+	n1 := view.Arbiter{Name: "n1"}
+	history := func(cluster string, version uint64, timeline uint32) view.History {
+		return view.History{Cluster: cluster, Version: version, Timelines: []view.Timeline{{From: 1, ID: timeline}}}
+	}
+	for _, test := range []struct {
+		what   string
+		to     view.Arbiter
+		sent   view.History
+		stored uint64 // 0 if it is refused
+	}{
+		{"a later map", n1, history("ours", 6, 1), 6},
+		{"an earlier map", n1, history("ours", 4, 1), 5},
+		{"a map that has forked", n1, history("ours", 6, 2), 0},
+		{"another cluster's map", n1, history("theirs", 6, 1), 0},
+		{"a notice for another witness", view.Arbiter{Name: "n2"}, history("ours", 6, 1), 0},
+	} {
+		dir := t.TempDir()
+		session := NewSession(SessionOptions{Dir: dir, Logger: slog.New(slog.DiscardHandler)})
+		session.history = new(history("ours", 5, 1))
+		near, far := net.Pipe()
+		defer near.Close()
+		go NewArbiter(n1).Serve(far, session)
+
+		var reply ArbiterReply
+		leader := newStream(near, near)
+		request := ArbiterRequest{To: test.to, Notice: true, Views: []view.Ref{{Number: 1}}, Knows: test.sent}
+		if err := errors.Join(leader.send(request), leader.receive(&reply, time.Minute)); err != nil {
+			t.Fatal(err)
+		}
+		kept, _ := load[view.History](dir, historyFile)
+		if taken := test.stored > 0; (len(reply.Views) > 0) != taken || (kept != nil) != taken || taken && kept.Version != test.stored {
+			t.Errorf("%s: the answer lists %v, and the disk has %+v", test.what, reply.Views, kept)
+		}
 	}
 }

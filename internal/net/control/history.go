@@ -53,7 +53,7 @@ func (s *Session) follow(sent view.History) bool {
 	return true
 }
 
-// keepHistory writes the history to disk as it grows. Only a bar waits for that,
+// keepHistory writes the history to disk as it grows. Only a bar or a notice waits for that,
 // since a view that has opened meanwhile is on disk already, in its members' logs.
 func (s *Session) keepHistory(ctx context.Context) error {
 	for {
@@ -81,6 +81,14 @@ func (s *Session) remember(sent view.History) error {
 		return nil
 	}
 	return s.saveHistory()
+}
+
+// takeNotice reports whether the history on disk has reached this one, and has not forked from it (M11).
+func (s *Session) takeNotice(sent view.History) bool {
+	s.mu.Lock()
+	follows := s.history != nil && s.history.Cluster == sent.Cluster && s.follow(sent)
+	s.mu.Unlock()
+	return follows && s.remember(sent) == nil
 }
 
 func (s *Session) saveHistory() error {

@@ -154,6 +154,8 @@ type ChainStatus struct {
 	// Health is a plan.Health, and Problem says in a few words why it is not "whole".
 	Health  string `json:"health"`
 	Problem string `json:"problem,omitempty"`
+	// WaitingFor lists the nodes that the problem is about.
+	WaitingFor []string `json:"waiting_for,omitempty"`
 	// Open says that a member has seen the view's marker commit.
 	Open bool `json:"open"`
 	// Recovering says that the chain lost too many members at once (C3).

@@ -49,21 +49,7 @@ type NoteRequest struct {
 	Knows format.Range `json:"knows,omitzero"`
 	// Witness is the node that is meant. Another may have inherited its address, and must not count twice.
 	Witness string `json:"witness,omitempty"`
-	// Unsure says that the manager cannot yet tell that its disk is not an old one (M11).
-	Unsure bool `json:"unsure,omitempty"`
-	// Files are what an unsure manager has started on.
-	Files Files `json:"files,omitempty"`
 }
-
-// Files tells a manager's own folder from what has been put in its place (M11).
-type Files string
-
-// A reboot leaves a manager unsure, but on its own files.
-const (
-	OwnFiles    Files = ""
-	CopiedFiles Files = "copied"
-	NewFiles    Files = "new"
-)
 
 // Caller returns who has sent the request.
 func (r NoteRequest) Caller() Caller {

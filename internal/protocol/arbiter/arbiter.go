@@ -1,5 +1,5 @@
-// Package arbiter is rule L6 of docs/protocol.md: the part that a witness or a
-// manager plays in keeping a chain readable while some of its members are silent.
+// Package arbiter is rule L6 of docs/protocol.md: the part that a witness
+// plays in keeping a chain readable while some of its members are silent.
 //
 // A silent member may be dead, or it may be on the far side of a partition, where the
 // managers are about to carry the chain on with it alone. Its chain-mates cannot tell

@@ -17,7 +17,7 @@ func (c *draft) healthy() bool { return len(c.members) >= c.settings.Replicas &&
 
 // untroubled is healthy for a chain that may be short.
 func (c *draft) untroubled() bool {
-	if c.issued || !c.open() || c.View.Provisional || c.Recovering || !c.resized() || len(c.candidates()) > 0 {
+	if c.issued || c.wantsNotice || !c.open() || c.View.Provisional || c.Recovering || !c.resized() || len(c.candidates()) > 0 {
 		return false
 	}
 	return c.everyone() == c.those(func(m *member) bool {

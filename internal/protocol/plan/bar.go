@@ -21,23 +21,24 @@ const lostPromisesEnd leases = 1.1
 
 // arbitration is what one leader knows of the arbiters.
 type arbitration struct {
-	witnesses, managers []string
-	released            map[view.Arbiter]map[view.ChainID]view.Number
-	declaredLost        map[string]time.Time
-	barred              []*Chain // of barredIn
-	barredIn            *State
+	witnesses    []string
+	released     map[string]map[view.ChainID]view.Number
+	declaredLost map[string]time.Time
+	stored       map[string]*State // by witness; see HearStored
+	waiting      []*Chain          // those of listed that have a bar or a notice on their newest view
+	listed       *State
 }
 
-// Appoint names the managers and their present witnesses (M3), from whom new views take their arbiters.
-func (o *Observations) Appoint(witnesses, managers []string) {
-	if !slices.Equal(o.witnesses, witnesses) || !slices.Equal(o.managers, managers) {
+// Appoint names the present witnesses (M3), from whom new views take their arbiters.
+func (o *Observations) Appoint(witnesses []string) {
+	if !slices.Equal(o.witnesses, witnesses) {
 		o.news()
 	}
-	o.witnesses, o.managers = witnesses, managers
+	o.witnesses = witnesses
 }
 
-// HearReleased records an arbiter's answer to [Observations.PendingBars].
-func (o *Observations) HearReleased(by view.Arbiter, views []view.Ref) {
+// HearReleased records a witness's answer to [Observations.PendingBars].
+func (o *Observations) HearReleased(by string, views []view.Ref) {
 	if o.released[by] == nil {
 		o.released[by] = map[view.ChainID]view.Number{}
 	}
@@ -47,21 +48,24 @@ func (o *Observations) HearReleased(by view.Arbiter, views []view.Ref) {
 	}
 }
 
-// PendingBars returns the bars that a takeover is waiting for, by the arbiter that has yet to release them.
-func (o *Observations) PendingBars(s *State) map[view.Arbiter][]view.Ref {
-	pending := map[view.Arbiter][]view.Ref{}
-	if o.barredIn != s {
-		o.barredIn, o.barred = s, without(s.Chains, func(c *Chain) bool { return !c.barred() })
-	}
-	for _, c := range o.barred {
-		for _, a := range slices.Concat(c.View.Arbiters.All(), c.Outgoing.All()) {
-			listed := len(pending[a]) > 0 && pending[a][len(pending[a])-1] == c.View.Ref()
-			if o.released[a][c.View.Chain] < c.Bar && !listed {
-				pending[a] = append(pending[a], c.View.Ref())
+// PendingBars returns the bars that a takeover is waiting for, by the witness that has yet to release them.
+func (o *Observations) PendingBars(s *State) map[string][]view.Ref {
+	pending := map[string][]view.Ref{}
+	for _, c := range o.waitingIn(s) {
+		for _, name := range c.witnesses() {
+			if c.barred() && o.released[name][c.View.Chain] < c.Bar {
+				pending[name] = append(pending[name], c.View.Ref())
 			}
 		}
 	}
 	return pending
+}
+
+func (a *arbitration) waitingIn(s *State) []*Chain {
+	if a.listed != s {
+		a.listed, a.waiting = s, without(s.Chains, func(c *Chain) bool { return !c.barred() && c.Notice == nil })
+	}
+	return a.waiting
 }
 
 // Brief returns what an arbiter starts from (L6), given the newest map that its process has
@@ -85,20 +89,12 @@ func (s *State) Brief(who view.Arbiter, knows view.History) (arbiter.Briefing, e
 // barred reports whether the newest view is itself barred.
 func (c *Chain) barred() bool { return c.Bar > 0 && c.Bar == c.View.Number }
 
-// chooseArbiters adds the managers if the members that a lone survivor outlives could be half of the witnesses.
-// It also does if half are more than a chain has members, so that a takeover needs fewer. Reads with no manager must still outlast
-// the loss of those members, or of one zone of three.
+// chooseArbiters names no manager, since all of them may forget a bar together (M11).
 func (p *planner) chooseArbiters() (a view.Arbiters) {
 	for _, name := range p.arbitration.witnesses {
 		if n := p.byName[name]; n != nil && !n.Lost {
 			a.Witnesses = append(a.Witnesses, name)
 		}
-	}
-	switch n, outlived := len(a.Witnesses), p.settings.Replicas-1; {
-	case n > 0 && n <= 2*outlived:
-		a.Managers = p.arbitration.managers
-	case n > 2*p.settings.Replicas:
-		a.Managers, a.Alone = p.arbitration.managers, max(n-max(outlived, (n+2)/3), n/2+1)
 	}
 	return a
 }
@@ -155,19 +151,14 @@ func (c *draft) leavesOutRunning(next *view.View) bool {
 }
 
 // leaseRuledOut reports whether these arbiters can give no lease by L5 in any view so far.
-func (c *draft) leaseRuledOut(a view.Arbiters) bool {
-	witnesses, managers := c.bound(a)
-	return 2*len(witnesses) <= len(a.Witnesses) || len(a.Managers) > 0 && len(managers) == 0 && (a.Alone == 0 || len(witnesses) < a.Alone)
-}
+func (c *draft) leaseRuledOut(a view.Arbiters) bool { return 2*len(c.bound(a)) <= len(a.Witnesses) }
 
-// bound returns the arbiters that may still be bound by a promise, or may yet make one.
-func (c *draft) bound(a view.Arbiters) (witnesses, managers []string) {
-	released := func(who view.Arbiter) bool {
-		return c.barred() && c.arbitration.released[who][c.View.Chain] >= c.View.Number
+// bound returns the witnesses that may still be bound by a promise, or may yet make one.
+func (c *draft) bound(a view.Arbiters) []string {
+	released := func(name string) bool {
+		return c.barred() && c.arbitration.released[name][c.View.Chain] >= c.View.Number
 	}
-	witnesses = without(a.Witnesses, func(name string) bool { return released(view.Arbiter{Name: name}) || c.longLost(name) })
-	managers = without(a.Managers, func(name string) bool { return released(view.Arbiter{Name: name, Manager: true}) })
-	return witnesses, managers
+	return without(a.Witnesses, func(name string) bool { return released(name) || c.longLost(name) })
 }
 
 // longLost reports whether a witness has been off for so long that its promises are over. It gets
@@ -184,15 +175,10 @@ func (c *draft) diagnoseBar() Diagnosis {
 	if c.leaseRuledOut(arbiters) {
 		arbiters = c.Outgoing
 	}
-	witnesses, managers := c.bound(arbiters)
-	away := without(witnesses, func(name string) bool { return !c.byName[name].away })
+	away := without(c.bound(arbiters), func(name string) bool { return !c.byName[name].away })
 	if len(away) == 0 || !c.passed(c.changedAt, awayAfter) {
 		return Diagnosis{Health: Changing, Problem: "most of its members have failed, and the rest are about to take over"}
 	}
-	awaited := "more witnesses answer"
-	if len(managers) > 0 && (arbiters.Alone == 0 || len(witnesses) < arbiters.Alone) {
-		awaited = "more witnesses answer, or every manager does and is sure that its disk is current"
-	}
-	return Diagnosis{Health: Down, Problem: "most of its members have failed, and the rest cannot take over until " + awaited,
+	return Diagnosis{Health: Down, Problem: "most of its members have failed, and the rest cannot take over until more witnesses answer",
 		WaitingFor: away, Remedy: startOrDeclareLost(away)}
 }

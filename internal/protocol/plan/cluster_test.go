@@ -137,12 +137,18 @@ func (c *cluster) run(d time.Duration) {
 	}
 }
 
-// spreadBars has every arbiter that the leader hears release its bars at once.
+// spreadBars has every witness that the leader hears release its bars, and store its notices, at once.
 func (c *cluster) spreadBars() {
-	c.seen.Appoint(c.witnesses, []string{"m1", "m2", "m3"})
-	for a, views := range c.seen.PendingBars(c.state) {
-		if a.Manager || !c.byName[a.Name].dead && !c.byName[a.Name].mute {
-			c.seen.HearReleased(a, views)
+	c.seen.Appoint(c.witnesses)
+	answers := func(name string) bool { return !c.byName[name].dead && !c.byName[name].mute }
+	for name, views := range c.seen.PendingBars(c.state) {
+		if answers(name) {
+			c.seen.HearReleased(name, views)
+		}
+	}
+	for name := range c.seen.PendingNotices(c.state) {
+		if answers(name) {
+			c.seen.HearStored(name, c.state)
 		}
 	}
 }

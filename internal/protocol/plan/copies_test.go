@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -57,22 +58,12 @@ func TestC5AGapSaysThatNoTrueDiskBoundsIt(t *testing.T) {
 		c.do("restart", fiveNodes)
 		if wiped {
 			c.doTo("wipe", "a")
+			c.run(time.Second)
+			c.do("lost", []string{"a"})
 		}
 		c.run(10 * time.Second)
 		if gaps := c.state.Chains[0].Gaps; len(gaps) != 1 || gaps[0].FromCopies != wiped {
 			t.Errorf("the one true disk is empty: %t; the gaps are %+v", wiped, gaps)
-		}
-	}
-}
-
-func TestM11ALeaderVouchesOnceHalfOfTheWitnessesHaveReported(t *testing.T) {
-	for dead, vouches := range map[int]bool{2: true, 3: false} {
-		c := startFiveNodes(t, false)
-		c.do("kill", fiveNodes[:dead])
-		c.seen = NewObservations(c.now)
-		c.report()
-		if err := Vouch(c.state, c.seen); (err == nil) != vouches {
-			t.Errorf("with %d of five witnesses dead: %v", dead, err)
 		}
 	}
 }
@@ -129,7 +120,13 @@ func TestI9AnEmptyFolderAtAnotherAddressHasNotStayedPut(t *testing.T) {
 		}
 		c.do("restart", fiveNodes)
 		c.doTo("wipe", "a")
+		if c.run(time.Second); !readdressed {
+			c.do("lost", []string{"a"})
+		}
 		c.run(10 * time.Second)
+		if remedy := Diagnose(c.state, c.seen, c.now)[0].Remedy; strings.Contains(remedy, "node moved") != readdressed {
+			t.Errorf("the empty folder has another address: %t; the remedy is %q", readdressed, remedy)
+		}
 		if waits := len(c.state.Chains[0].Gaps) == 0; waits != readdressed {
 			t.Errorf("the empty folder has another address: %t; waiting is %t", readdressed, waits)
 		}

@@ -150,8 +150,6 @@ func (c *draft) diagnose() Diagnosis {
 			}
 		}
 		return d
-	case len(c.heldBackBy) > 0 && (c.needsRecovery() || c.disputed()):
-		return c.diagnoseDoubt()
 	case c.needsRecovery() && c.mayRunTwice():
 		return c.diagnoseMove()
 	case c.needsRecovery() && c.running() == 0 && c.twinsNeedBar():
@@ -173,6 +171,8 @@ func (c *draft) diagnose() Diagnosis {
 		}
 		return Diagnosis{Health: Down, Problem: "too few members that hold every write are answering",
 			WaitingFor: c.names(missing), Remedy: startOrDeclareLost(c.names(missing))}
+	case c.disputed() && len(c.awaitedForNotice()) > 0:
+		return c.diagnoseNotice()
 	case c.disputed() && c.barred():
 		return c.diagnoseBar()
 	case c.disputed():
@@ -208,6 +208,8 @@ func (c *draft) diagnoseRecovery() Diagnosis {
 			WaitingFor: missing, Remedy: startOrDeclareLost(missing)}
 	case len(offers) == 0:
 		return c.diagnoseLoss()
+	case len(c.emptied(offers)) > 0:
+		return diagnoseEmptied(c.emptied(offers))
 	}
 	return Diagnosis{Health: Changing, Problem: "is about to restart from the best log"}
 }

@@ -15,15 +15,16 @@ import (
 type draft struct {
 	*planner
 	Chain
-	members    []member // of View
-	weight     *history
-	cell       *cell
-	changedAt  time.Time
-	changed    bool
-	issued     bool     // View is new in this batch
-	suspects   []string // see noteSuspects
-	heldBackBy []string // see holdingBack
-	inherited  []string // those of Rivals that hold a history of another chain
+	members     []member // of View
+	weight      *history
+	cell        *cell
+	changedAt   time.Time
+	changed     bool
+	issued      bool     // View is new in this batch
+	suspects    []string // see noteSuspects
+	heldBackBy  []string // see mayKnowMore
+	wantsNotice bool     // some step of this round has waited for the witnesses, or would have
+	inherited   []string // those of Rivals that hold a history of another chain
 }
 
 // member is a member of the newest view, with the evidence on it.
@@ -56,6 +57,7 @@ func (p *planner) read(stored *Chain) *draft {
 	c.History = nil
 	c.readMembers(room)
 	c.noteOpened()
+	c.heldBackBy = c.mayKnowMore()
 	if len(c.members) == 1 {
 		c.members[0].node.soleMember = true
 	}
@@ -120,6 +122,9 @@ func (c *draft) noteOpened() {
 	if c.open() {
 		c.Outgoing, c.OutgoingSizes = view.Arbiters{}, view.Sizes{}
 		c.Equals, c.Stays, c.Moved = nil, nil, view.Member{}
+		if !c.Recovering {
+			c.WrittenOff = nil
+		}
 	}
 	// A view of fewer than min-replicas must not become the only place to look for the data.
 	if len(c.members) >= c.binding().MinReplicas {
@@ -213,9 +218,9 @@ func (c *draft) keepsEnoughProven(keep group) bool {
 }
 
 // issue makes the next view: the members kept, in their order, and then the newcomers (V2).
-// If that view has to wait for a bar (V7) or for some nodes (M11) it is not made, and a later round will ask for it again.
+// If that view has to wait for a bar (V7) or for the witnesses (M11) it is not made, and a later round will ask for it again.
 func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
-	if len(c.heldBackBy) > 0 {
+	if keep != 0 && (len(c.heldBackBy) > 0 || c.wantsNotice) { // Two steps must not keep replacing each other's notices.
 		return
 	}
 	next := view.View{Chain: c.View.Chain, Number: c.View.Number + 1, LongestLease: c.settings.LongestLease(), Sizes: c.View.Sizes}
@@ -230,9 +235,14 @@ func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
 		next.Restart = c.restart()
 	}
 	next.Provisional = c.bootstrapping() && (keep == 0 || !c.keepsEnoughProven(keep))
-	if keep != 0 && c.awaitsBar(keep, &next) { // A view that keeps nobody follows C3, by which every member has stopped, C8 or V6.
-		return
+	if keep != 0 { // A view that keeps nobody follows C3, by which every member has stopped, C8 or V6.
+		unbarred := c.awaitsBar(keep, &next)
+		unnoticed := c.leavesOutRival(&next) && c.awaitsNotice(c.names(keep), (keep&c.proven()).size())
+		if unbarred || unnoticed {
+			return
+		}
 	}
+	c.Notice = nil
 	c.nameArbiters(&next)
 
 	c.Former = without(c.Former, func(f Former) bool { return next.Names(f.Node) })

@@ -75,7 +75,6 @@ func surveyAwake(s *State, seen *Observations, now time.Time) *planner {
 		}
 		for _, id := range f.chainsOf[k.id] {
 			c := p.read(s.Chains[id])
-			c.heldBackBy = seen.holdingBack(s, s.Chains[id])
 			c.weight = &seen.weighed[id]
 			k.add(nil, c)
 		}
@@ -149,5 +148,5 @@ func (c *draft) concernsOthers() bool {
 
 func (c *draft) maySleep() bool {
 	inside := c.those(func(m *member) bool { return m.node.cell == c.cell }) == c.everyone()
-	return !c.changed && (c.Gone || c.quiet() && inside && len(c.Learners)+len(c.Rivals) == 0 && c.Heir == "" && (!c.large || c.steadied()))
+	return !c.changed && (c.Gone || c.quiet() && inside && len(c.Learners)+len(c.Rivals) == 0 && c.Heir == "" && c.Notice == nil && (!c.large || c.steadied()))
 }

@@ -58,6 +58,7 @@ func round(s *State, seen *Observations, now time.Time) []Change {
 		}
 	}
 	for _, c := range p.chains {
+		c.withdrawNotice()
 		c.rememberHeads(s.Chains[c.View.Chain], seen)
 		if c.changed {
 			record := c.Chain
@@ -83,7 +84,7 @@ func (p *planner) reviewCluster(s *State, seen *Observations) []Change {
 // mend takes the one most urgent step that concerns this chain alone.
 func (c *draft) mend() {
 	switch {
-	case len(c.heldBackBy) > 0:
+	case len(c.heldBackBy) > 0 && !c.needsRecovery():
 	case c.needsFirstView():
 		c.issueFirstView()
 	case c.needsRecovery() && c.mayRunTwice():

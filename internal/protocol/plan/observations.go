@@ -17,7 +17,6 @@ type Observations struct {
 	histories       map[string]view.History
 	regionOutAt     map[string]time.Time // when most of a region's nodes were last away
 	cellsReviewedAt time.Time
-	replaced        Replaced
 	arbitration
 	weights
 	rest
@@ -87,7 +86,8 @@ type episode struct {
 // NewObservations returns the observations of a manager that takes the lead now.
 func NewObservations(now time.Time) *Observations {
 	o := &Observations{began: now, nodes: map[string]*heard{}, histories: map[string]view.History{}, regionOutAt: map[string]time.Time{}}
-	o.released, o.declaredLost = map[view.Arbiter]map[view.ChainID]view.Number{}, map[string]time.Time{}
+	o.released, o.declaredLost = map[string]map[view.ChainID]view.Number{}, map[string]time.Time{}
+	o.stored = map[string]*State{}
 	o.usages = map[string]*view.Usage{}
 	return o
 }

@@ -47,7 +47,14 @@ func checkSizes(s view.Sizes) error {
 // MarkLost returns the changes that record the operator's word that nodes are
 // powered off or wiped, so that no chain waits for their logs (C3).
 func MarkLost(s *State, seen *Observations, names []string, now time.Time) (changes []Change, err error) {
+	var emptied []string
+	if running := without(names, func(name string) bool { return !seen.Reaches(s, name, now) }); len(running) > 0 {
+		changes, emptied = writeOffEmptied(survey(s, seen, now), s, running)
+	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if slices.Contains(emptied, name) { // Only its disk is lost.
+			continue
+		}
 		if seen.Reaches(s, name, now) {
 			return nil, fmt.Errorf("node %s is still reporting, so it is not lost; power it off first, or drain it", name)
 		}

@@ -26,6 +26,11 @@ func (c *draft) needsRecovery() bool {
 func (c *draft) recover() {
 	offers, missing := c.offers()
 	partial := len(missing) > 0 && c.mayDoWithout(missing, offers)
+	c.writeOffForRestore(offers)
+	if len(c.emptied(offers)) > 0 {
+		c.askForLogs()
+		return
+	}
 	if len(missing) > 0 && !partial || len(offers) == 0 {
 		c.askForLogs()
 		return
@@ -62,6 +67,10 @@ func (c *draft) recover() {
 		}
 	}
 	if partial && len(members) < c.mostMembers() { // Only the new view's own members wait out their promises.
+		c.askForLogs()
+		return
+	}
+	if restarted := (&view.View{Members: members}).Nodes(); partial && c.awaitsNotice(restarted, len(restarted)) {
 		c.askForLogs()
 		return
 	}
@@ -157,6 +166,7 @@ func (c *draft) askForLogs() {
 		learners = append(learners, Learner{Learner: view.Learner{Node: f.Node}})
 	}
 	c.setLearners(learners)
+	c.writeOffLost()
 	if !c.Recovering {
 		c.Recovering, c.changed = true, true
 	}

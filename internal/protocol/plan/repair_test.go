@@ -126,23 +126,6 @@ func TestV7ALostWitnessIsBoundForTheLongestLease(t *testing.T) {
 	}
 }
 
-func TestL5AZoneOfWitnessesMayGoWithEveryManager(t *testing.T) {
-	for replicas := 1; replicas <= 7; replicas++ {
-		for n := 1; n <= maxWitnesses; n++ {
-			c := settled(t, 1, max(n, 5), 0)
-			for _, node := range c.nodes[:n] {
-				c.witnesses = append(c.witnesses, node.info.Name)
-			}
-			c.spreadBars()
-			s := *c.state
-			s.Settings.Replicas = replicas
-			if alone := survey(&s, c.seen, c.now).arbiters.Alone; alone > 0 && (alone <= n/2 || alone > max(n-(n+2)/3, n/2+1)) {
-				t.Errorf("with %d replicas, a lease needs %d witnesses of %d", replicas, alone, n)
-			}
-		}
-	}
-}
-
 func TestAChainThatWaitsForAHungDiskIsNotWritable(t *testing.T) {
 	c := settled(t, 1, 5, 0)
 	c.do("hang", []string{"a", "b", "c", "d", "e"})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -72,6 +73,9 @@ func TestScenarios(t *testing.T) {
 func start(t *testing.T, d *datadriven.TestData) *cluster {
 	settings := view.DefaultSettings()
 	settings.Chains = 1
+	if d.HasArg("witnesses") {
+		settings.Format = format.Known.Newest
+	}
 	nodes, machines, zones, spares, copyTime := 5, 0, 1, []string(nil), "100ms"
 	for key, dest := range map[string]any{"chains": &settings.Chains, "replicas": &settings.Replicas, "k": &settings.MinReplicas, "most": &settings.RestartFromMost,
 		"nodes": &nodes, "machines": &machines, "zones": &zones, "spares": &spares, "copy": &copyTime} {

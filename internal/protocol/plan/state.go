@@ -1,5 +1,5 @@
 // Package plan decides which nodes hold which chain: placement, failover, repair
-// and balance (rules V1, V2, V6, V7, C1 to C6, M1, M2 and M4 to M8).
+// and balance (rules V1, V2, V6, V7, C1 to C6, M1, M2, M4 to M8 and M11).
 //
 // It does no I/O, reads no clock and draws nothing at random. The managers
 // replicate a [State]; their leader collects [Observations], asks [Next] for
@@ -59,6 +59,8 @@ type Chain struct {
 	Former []Former `json:"former,omitempty"`
 	// Bar is the newest view that the arbiters have been told to stop promising for (V7).
 	Bar view.Number `json:"bar,omitempty"`
+	// Notice is set while a view that leaves a member out waits for the witnesses to remember it (M11).
+	Notice *Notice `json:"notice,omitempty"`
 	// Outgoing are the arbiters of the views from Opened onward, where they differ from those of View.
 	Outgoing view.Arbiters `json:"outgoing,omitzero"`
 	// OutgoingSizes are the same for its Sizes (L8).
@@ -82,7 +84,7 @@ type Chain struct {
 	Gaps   []view.Gap `json:"gaps,omitempty"`
 	Rivals []string   `json:"rivals,omitempty"`
 
-	// WrittenOff lists the nodes that have been declared lost since this retired chain last had a log (C9).
+	// WrittenOff lists the nodes that have been declared lost while C3 has waited, until a view opens (C3, C9).
 	WrittenOff []string `json:"written_off,omitempty"`
 	// Shortage is set while slots cannot leave this chain for lack of room (S10).
 	Shortage Shortage `json:"shortage,omitzero"`

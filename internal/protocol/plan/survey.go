@@ -89,7 +89,7 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 	p := surveyNodes(s, seen, now)
 	p.chains = make([]*draft, 0, len(s.Chains))
 	for _, c := range s.Chains {
-		p.read(c).heldBackBy = seen.holdingBack(s, c)
+		p.read(c)
 	}
 	p.readCells(s.Cells)
 	p.weigh(&seen.weights, len(s.Chains))

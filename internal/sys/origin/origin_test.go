@@ -7,7 +7,7 @@ import (
 )
 
 func TestAStampFollowsAFolderButNotItsCopy(t *testing.T) {
-	stamp := func(dir string, err error) Stamp {
+	stamp := func(dir string, err error) string {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
@@ -18,34 +18,20 @@ func TestAStampFollowsAFolderButNotItsCopy(t *testing.T) {
 		}
 		return s
 	}
+	type record struct{ Stamp string }
 	root := t.TempDir()
 	dir, renamed, copied := filepath.Join(root, "a"), filepath.Join(root, "b"), filepath.Join(root, "c")
 	first := stamp(dir, os.Mkdir(dir, 0o700))
-	if got := stamp(dir, Keep(dir, first)); got != first {
+	if got := stamp(dir, Keep(dir, record{first})); got != first {
 		t.Errorf("using the folder changed %v to %v", first, got)
 	}
 	if got := stamp(renamed, os.Rename(dir, renamed)); got != first {
 		t.Errorf("renaming the folder changed %v to %v", first, got)
 	}
-	if got := stamp(copied, os.CopyFS(copied, os.DirFS(renamed))); got.File == first.File {
+	if got := stamp(copied, os.CopyFS(copied, os.DirFS(renamed))); got == first {
 		t.Errorf("a copy has the same stamp, %v", got)
 	}
-	if got, err := Recall[Stamp](copied); err != nil || *got != first {
+	if got, err := Recall[record](copied); err != nil || got.Stamp != first {
 		t.Errorf("the copy recalls %v, %v", got, err)
-	}
-}
-
-func TestOnlyANewMountExcusesAChangedAnchor(t *testing.T) {
-	earlier := Stamp{File: "7 1.0", Mount: "boot 3 1.0"}
-	for now, want := range map[Stamp]bool{
-		earlier:                              true,
-		{File: "7 1.0", Mount: "next 3 2.0"}: true,
-		{File: "7 1.0", Mount: "boot 4 2.0"}: true,
-		{File: "7 1.0", Mount: "boot 3 2.0"}: false,
-		{File: "8 2.0", Mount: "next 3 2.0"}: false,
-	} {
-		if now.SameFiles(earlier) != want {
-			t.Errorf("%v after %v: want %t", now, earlier, want)
-		}
 	}
 }

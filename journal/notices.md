@@ -1,0 +1,63 @@
+# Witnesses remember a removal
+
+**The problem.** If every manager returns on an earlier state, beside members that have since been removed, a chain gets a second history.
+Five fixes tried to tell such a manager from its folder: inodes, boot IDs, mount IDs, run numbers, and vouching. Each left a hole
+([1](bugs/known_managers_forget_fork.md), [2](bugs/cairn_last_moved_folder_passes.md), [3](bugs/keel_folders_left_together_fork.md)), and a device's snapshot shows nothing at all.
+
+**The choice (M11).** Trust no manager's memory of a removal. A view that leaves out a running member is announced by a *notice*, which enough witnesses
+store before the view is issued. Any later leader must hear enough of them too, so one node knows better and raises the alarm (M4).
+Enough is most witnesses, or half of them beside most of the members. Any two such sets overlap.
+
+## Options
+
+All were reasoned. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A view keeps most members of the last | Safe, and it frees us of bars. But three dead members need an operator even among 2,000 nodes |
+| Witnesses store only takeovers | Unsafe. Three members remove two, unknown to the witnesses. The managers forget that, and the two take over with the witnesses |
+| The same, and a new leader hears most members first | Safe, and no cost in an ordinary failover. But a chain that loses three members during an outage of the managers then waits for an operator, against promise 4 |
+| Use the bar as the notice | A bar stops the leases of L5, so an outage just after one death would stop reads. That is the moment for which Picket is built |
+| Store only a version, and not who stays | Unsafe. Managers that return to that very version raise no alarm, and may choose other members. So a notice names whom it keeps, and a later leader asks one of them |
+| Take a refused connection as a certain stop | It would keep `kill -9` of four nodes of five automatic. But a firewall or a proxy refuses too, and a machine without power does not |
+| **Witnesses store a notice of every removal of a running member** | Chosen |
+
+## What it costs
+
+- **In a cluster of five to eight nodes, four deaths at once need `picket node lost`,** as do three of five or six. No design avoids that: restarted managers that hear three nodes
+  see the same whether the other two are dead, or have taken over in a forgotten view. If the members restart, nobody is needed. From nine witnesses on, one survivor takes over by itself.
+- **Any removal needs half of the witnesses.** Before, three members needed none. An even split of the witnesses frees only the chains that have most members on the managers' side.
+- **A failover takes one more commit, and one sync at the witnesses.** After a death that overlaps the wait for the dead member's lease (L3). It was not measured on a quiet machine.
+
+## What it removed
+
+All managers together could release a bar, which is just what they could forget. Now only witnesses do, so the managers are no arbiters, and reads in an outage no longer need one.
+The stamps of managers' folders, their records, the three degrees of doubt and the vouching went too. Nodes still honour views of format 10 that name managers; that can go with the format.
+
+## The simulator
+
+Its story sends the managers back to any earlier state, often one with a notice, and lets them hear exactly the nodes that know no better. No view may then take the number of one that has opened.
+Eleven mutants are caught. Three clauses are too rare for it, and have tests of the planner: hearing a running member, a notice for restarted members under C8, and a new notice for other members.
+A livelock showed at seed 587: two steps of one round wanted different removals, and each replaced the other's notice. A round now stops at the first.
+
+The other stories have an operator now. It declares witnesses lost only if they are truly dead and too many, and gets no more time than promise 4 gives.
+
+## What is left
+
+- A lone manager has no witnesses, and below format 11 there are no notices. A leader then only hears the witnesses first, and takeovers rest on their bars.
+- The witnesses that knew may lose their disks too, or be declared lost.
+- A forgotten view that had left the managers but not opened holds no write, and its number can be used again. If it opened later still, behind a partition, the chain would fork.
+  That needs every manager's snapshot to be from the moments between its notice and the view, or a view that needs no notice. The story does not play this.
+- The story of managers that forget also wipes nodes, so it keeps its excuse for a reused number.
+
+## An empty folder is no answer (C3)
+
+A stopped chain took an empty folder for a wiped disk, and went on from the other logs, [which may all be old](bugs/known_returning_disk_cut.md). It now waits for that disk, or for `picket node lost`.
+The node may by then hold other chains, so the command leaves it running and gives up only the logs that are awaited. The price is one command after a power cut in which a disk has died.
+A wrong guess: a restore seeds one node and leaves the rest empty, so the first build stopped every `restore --chain`. A seeded log now counts as the operator's word.
+
+## A default `min-replicas` of 2
+
+With 1, a lone survivor acknowledges purchases on one disk until its first learner joins. With 2 that never happens, but a chain that loses four members stays down until an operator declares them lost,
+however many witnesses live. It also serves nothing meanwhile, and writes would not resume within 10 s of the majority (promise 4). So the default stays 1.
+The gap is narrower than it was: in a small cluster one survivor now goes on only at the operator's word, and in a large one spare nodes are at hand.
