@@ -160,6 +160,7 @@ func TestOneBadBitOnEachNode(t *testing.T) {
 	for _, node := range old {
 		must(t, node.Wipe())
 	}
+	declareLost(t, c, old...)
 	await(t, c, "the new replica carries every chain alone", carriedByOne)
 	for key, value := range values {
 		expectOnEveryReplica(t, c, key, value)
@@ -216,6 +217,7 @@ func TestAScrubMendsColdData(t *testing.T) {
 	for _, node := range c.Nodes()[1:] {
 		must(t, node.Wipe())
 	}
+	declareLost(t, c, c.Nodes()[1:]...)
 	await(t, c, "one node carries every chain alone", carriedByOne)
 	expectOnEveryReplica(t, c, "{p:1}:save", values["{p:1}:save"])
 }

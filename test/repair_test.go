@@ -70,6 +70,7 @@ func TestSpareReplacesALostNode(t *testing.T) {
 	for _, node := range old {
 		must(t, node.Wipe())
 	}
+	declareLost(t, c, old...)
 	await(t, c, "the spare carries every chain alone", carriedByOne)
 	ledger.store = dial(t, c) // Every node that the first client had heard of may be gone.
 	ledger.check()

@@ -53,6 +53,15 @@ func kill(processes ...*cluster.Process) {
 	}
 }
 
+// declareLost is the operator's word, which a chain needs once most of its witnesses have died (M11).
+func declareLost(t testing.TB, c *cluster.Cluster, nodes ...*cluster.Process) {
+	var names []string
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	eventually(t, func(ctx context.Context) error { return c.Admin().Lost(ctx, names...) })
+}
+
 func startEach(t testing.TB, processes ...*cluster.Process) {
 	for _, p := range processes {
 		must(t, p.Start())
@@ -82,6 +91,8 @@ func TestFollowersRestartAfterThreeNodesDie(t *testing.T) {
 	t.Parallel()
 	c, ledger := startPaid(t, cluster.Config{})
 	kill(c.Nodes()[2:]...)
+	awaitAdvice(t, c, "the rest cannot take over")
+	picket(t, c, "node", "lost", "n3", "n4", "n5") // They are most of the witnesses (M11).
 	expectWrites(t, c, ledger)
 	_, followers := leaderAndFollowers(t, c)
 	kill(followers...)

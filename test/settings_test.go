@@ -95,6 +95,7 @@ func TestReplicasChangeBothWays(t *testing.T) {
 		for _, node := range nodes[:3] {
 			node.Kill()
 		}
+		declareLost(t, c, nodes[:3]...)
 		for _, node := range nodes[:3] {
 			awaitRemoval(t, c, node)
 		}

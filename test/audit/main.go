@@ -164,9 +164,22 @@ func (a *audit) heal() {
 func (a *audit) mend() {
 	a.heal()
 	a.await(func(s *control.Status) bool {
+		a.writeOffEmptied(s)
 		return s.Leader != "" && s.Whole() && !slices.ContainsFunc(s.Managers, func(m control.ManagerStatus) bool { return !m.Up }) &&
 			!slices.ContainsFunc(a.views(), func(v chainView) bool { return v.members < replicas })
 	})
+}
+
+// writeOffEmptied is the operator's word on the disks that stopped chains wait for (C3). No episode brings such a disk back.
+func (a *audit) writeOffEmptied(s *control.Status) {
+	for _, c := range s.Chains {
+		if strings.Contains(c.Problem, "empty folders") {
+			ctx, cancel := patiently()
+			defer cancel()
+			fmt.Printf("%10s the disks of %v are declared lost: %v\n", "", c.WaitingFor, a.Admin().Lost(ctx, c.WaitingFor...))
+			return
+		}
+	}
 }
 
 func (a *audit) await(done func(*control.Status) bool) *control.Status {

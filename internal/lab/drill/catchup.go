@@ -32,6 +32,7 @@ var catchUp = Drill{
 		}
 		nodes := r.shuffled(r.nodes())
 		r.destroy(nodes[1:]...)
+		r.declareLost(nodes[1:]...)
 		r.awaitRemoval(nodes[1:]...)
 		b := bulk{seed: r.options.Seed, requests: max(int(bulkKeys*r.options.Size)/bulkPerRequest, tooManyToReplay)}
 		r.load(b, nodes[0])
@@ -48,6 +49,7 @@ var catchUp = Drill{
 
 		others := nodes.without(newcomer)
 		r.destroy(others...)
+		r.declareLost(others...)
 		r.awaitRemoval(others...)
 		r.audit(receipts)
 		r.auditBulk(b, newcomer)

@@ -13,9 +13,10 @@ var chaos = Drill{
 		var slowest time.Duration
 		storms := 0
 		for end := time.Now().Add(r.options.For); storms == 0 || time.Now().Before(end); storms++ {
-			storm(r)
+			doomed := storm(r)
 			calm := history.Now()
 			r.mend()
+			r.writeOffWiped(doomed...)
 			took := r.awaitWrites(calm)
 			slowest = max(slowest, took)
 			r.claim(history.Frozen, "every chain takes a write within %v of a storm's end", resumePromise).Case(took <= resumePromise, "it took %v", took)
@@ -27,10 +28,10 @@ var chaos = Drill{
 	},
 }
 
-// storm draws only from the seed, so that a seed always gives the same faults.
-func storm(r *run) {
+// storm draws only from the seed, so that a seed always gives the same faults. It returns those whose disks it may have wiped.
+func storm(r *run) (doomed group) {
 	// Disks are lost only on two nodes and one manager, which leaves each chain three good ones.
-	doomed := append(r.shuffled(r.nodes())[:2], r.shuffled(r.managers())[0])
+	doomed = append(r.shuffled(r.nodes())[:2], r.shuffled(r.managers())[0])
 	harms := []func(){
 		func() { r.kill(r.anyNode()) },
 		func() { r.kill(r.shuffled(r.everyone())[:1+r.random.IntN(len(r.everyone()))]...) },
@@ -50,4 +51,5 @@ func storm(r *run) {
 		harms[r.random.IntN(len(harms))]()
 		r.sleep(3 * r.random.Float64() * r.random.Float64())
 	}
+	return doomed
 }

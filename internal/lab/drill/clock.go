@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/fault"
-	"github.com/tallow-arcade/picket/internal/lab/history"
 )
 
 // The probes' rentals are the test: none may go early, and each must go.
@@ -28,7 +27,7 @@ var clock = Drill{
 		r.settle()
 
 		r.kill(others...)
-		r.awaitWrites(history.Now())
+		r.awaitWrites(r.declareLost(others...))
 		r.sleep(2)
 		r.start(others...)
 	},

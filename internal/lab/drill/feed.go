@@ -11,8 +11,9 @@ var feed = Drill{
 	Summary: "Readers follow the change feed, and players are erased, through a storm and the loss of every disk in turn",
 	nodes:   6, chains: 16, follows: true,
 	script: func(r *run) {
-		storm(r)
+		doomed := storm(r)
 		r.mend()
+		r.writeOffWiped(doomed...)
 		r.awaitWhole()
 		r.kill(r.nodes()...)
 		r.mend()

@@ -19,14 +19,14 @@ const leastHalfTold = 30
 // beginHalfTold sets off a change of views, and takes the majority away while the
 // chains that have changed have some members on the new view and some on the old.
 //
-// Left alone, that state lasts a millisecond (V3). So no node hears the managers
+// Left alone, that state lasts a millisecond (V3). So no node gets a map
 // until they have issued the views. Then half of the nodes do, and the others lose
 // what these say about the changed chains, until a lease after the majority is gone.
 func (o *outage) beginHalfTold(cause func(), changed func(control.ChainStatus) bool) (count int) {
 	live := o.shuffled(o.nodes().without(o.failed...))
 	told, untold := live[:len(live)/2], live[len(live)/2:]
 
-	o.setLanes(o.managers(), live, withheld)
+	o.withholdMaps(live)
 	cause()
 	issued := o.await("the new views", func(s *control.Status) bool { return len(chainsWhere(s, changed)) >= 2*leastHalfTold })
 	changing := chainsWhere(issued, changed)

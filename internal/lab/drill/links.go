@@ -40,6 +40,20 @@ func (r *run) setLanes(from, to group, lane fault.Lane) {
 	})
 }
 
+// withholdMaps keeps from these nodes all that the managers send on the nodes' own connections.
+// The managers still reach them as witnesses, without whom no member is removed (M11).
+func (r *run) withholdMaps(nodes group) {
+	r.board.Change(nodes.names(), func(_ string, faults *fault.Faults) {
+		for _, manager := range r.managers() {
+			for _, addr := range internalAddrs(manager) {
+				link := faults.Links[addr]
+				link.In = withheld
+				faults.Links[addr] = link
+			}
+		}
+	})
+}
+
 // internalAddrs returns the addresses at which other processes dial this one.
 func internalAddrs(p *cluster.Process) []string {
 	if p.Role == cluster.Manager {

@@ -78,7 +78,7 @@ func withOutsiderTold(r *run) {
 	o := r.planOutage("a removal that one node heard of", victim)
 	live := r.shuffled(r.nodes().without(victim))
 	told := live[0]
-	r.setLanes(r.managers(), live, withheld)
+	r.withholdMaps(live)
 	r.kill(victim)
 	issued := r.await("the new views", func(s *control.Status) bool {
 		return len(chainsWhere(s, func(c control.ChainStatus) bool { return slices.Contains(c.Members, victim.Name) })) == 0

@@ -21,7 +21,7 @@ func TestDrillsCatchBrokenLeases(t *testing.T) {
 		// Its stale reads end within a lease of the bar, and on busy cores a takeover and a write need more than a second.
 		{"L6 release", "protocol/arbiter/arbiter.go", "now >= c.promisedUntil", "true", "takeover --lease=4s", `members that a takeover has left out.*\n.* answers ".*before`},
 		{"L6 briefing", "protocol/plan/bar.go", "briefing.Bars, c.Bar", "briefing.Bars, 0*c.Bar", "takeover", "nor do they once their witnesses have restarted"},
-		{"V7", "protocol/plan/bar.go", "2*len(witnesses) <=", "2*(len(witnesses)-1) <=", "takeover", "no view leaves them out"},
+		{"V7", "protocol/plan/draft.go", "if unbarred || unnoticed {", "if false && (unbarred || unnoticed) {", "takeover", "no view leaves them out"},
 	} {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()

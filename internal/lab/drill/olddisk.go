@@ -47,6 +47,7 @@ func onlyGoodDiskAway(r *run, good *cluster.Process, others group) {
 		claim.Case(!op.Outcome.Final(), "%v", op)
 	}
 	r.start(good)
+	r.writeOffWiped(others[0])
 }
 
 var managerDisk = Drill{

@@ -67,7 +67,7 @@ func cutFromManagers(r *run) {
 
 // cutInTwo leaves the leader with a minority of the nodes, so that nearly every chain is split.
 func cutInTwo(r *run) {
-	minority := append(r.shuffled(r.nodes())[:len(r.nodes())/2], r.leader())
+	minority := append(r.shuffled(r.nodes())[:(len(r.nodes())-1)/2], r.leader())
 	r.partition(minority, r.everyone().without(minority...))
 	split := history.Now()
 	r.awaitRemoval(minority...)

@@ -32,9 +32,9 @@ var survivor = Drill{
 func (r *run) leaveOnly(survivors ...*cluster.Process) {
 	others := r.nodes().without(survivors...)
 	r.destroy(others...)
-	destroyed := history.Now()
+	declared := r.declareLost(others...) // They are most of the witnesses.
 	r.awaitRemoval(others...)
-	r.figure("Writes resume with only "+group(survivors).String()+" left", "%v", r.awaitWrites(destroyed))
+	r.figure("Writes resume with only "+group(survivors).String()+" left, once the others are declared lost", "%v", r.awaitWrites(declared))
 	r.start(others...)
 	r.awaitWhole()
 }

@@ -15,7 +15,7 @@ import (
 var takeover = Drill{
 	Name:    "takeover",
 	Summary: "Leave the managers with a few members of a chain while the rest run on: one side reads or the other writes, never both",
-	nodes:   10, // So many witnesses that the managers are no arbiters, and five outside each chain.
+	nodes:   10, // So many that five witnesses are outside each chain.
 	script: func(r *run) {
 		withMostWitnessesStranded(r)
 		r.heal()
@@ -59,7 +59,7 @@ func (s *split) readStranded(leases float64, claim *history.Finding, expected fu
 	}
 }
 
-// withMostWitnessesStranded leaves the managers one member and four witnesses of ten, which is one too few (V7).
+// withMostWitnessesStranded leaves the managers one member and four witnesses of ten, which is too few (V7, M11).
 func withMostWitnessesStranded(r *run) {
 	s := r.planSplit(r.settings.MinReplicas)
 	before := r.status().Chains[0]
