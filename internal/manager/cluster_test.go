@@ -269,7 +269,9 @@ func (c *cluster) startNode(n *fakeNode) {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 				context.AfterFunc(ctx, func() { conn.Close() })
 				serving.Go(func() {
-					if purpose, _ := transport.ReadGreeting(conn); purpose != transport.Views {
+					if purpose, _ := transport.ReadGreeting(conn); purpose == transport.Arbiter { // It is never briefed, and so only stores notices.
+						control.NewArbiter(view.Arbiter{Name: name}).Serve(conn, n.session)
+					} else if purpose != transport.Views {
 						n.witness.Serve(conn, name, n.session.TakesNote)
 					} else if peer.ReadJSON(conn, new(any)) == nil {
 						peer.ServeViews(conn, peer.NewViewNumbers(testSettings.Chains, func(id view.ChainID) view.Number { return n.view(id).Number }), n.view)
