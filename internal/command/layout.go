@@ -34,14 +34,13 @@ import (
 //	                              's' one of those      the key patterns of the tenant whose receipt that is: see scope.go
 //	                              'a' digest(8)         a pointer to the receipt that has turned those steps away: see borrowed.go
 //	't' UUIDv7(16) slot(2)        the same five
-//	't' time(6) hash(10) slot(2)  (empty)               a delivery whose UUIDv7 was ahead of the time: see fastids.go
 //	'c' 'c'                       (empty)               a stamp(8), and the kv key that the recount has got to (E5)
 //	'c' 'e'                       a kv key and an item  how much of it pending transfers have taken
 //	                              0 hash(16) part(1)    the serial of a pending part of a transfer with payees (T9)
 //	'c' 'h'                       (empty)               the horizon (W6), and the later times of restored slots: see lostids.go
 //	                              'e'                   count of erasures
 //	                              'u'                   (empty): the chain has blind spots (B10)
-//	                              'u' home(4) away(4)   (empty): one of them, as two ranges of slots; the field ends with its Until
+//	                              'u' home(4) away(4)   (empty): one of them, as a range of home slots; the rest of the field is not read
 //	'c' 'i' route                 (empty)               the floor(8) of the inbox for that route (T6), and see inboxHeader
 //	                              serial(8) hash(8)     a delivery's outcome, and its request ID
 //	'c' 'f' route                 serial(8)             the rest of a run that ends with this one (T7)
@@ -60,7 +59,8 @@ import (
 //	'c' 'd'                       digest, owner(8)      never stored: its removal gives those of a delivery which leaves no copy
 //	'c' 'u'                       (empty)               never stored: its removal marks a refund that leaves no receipt
 //	                              'f'                   never stored: its removal marks transfers that are forgotten (C9)
-//	'c' 'w'                       (empty)               the lost chains for which a restored one stays sealed (B4)
+//	'c' 'w'                       's'                   in a sealed chain, the entry(16) at which its restore started over
+//	'c' 'F'                       (empty)               that entry, after which the feed begins, once the chain is open
 //	'c' 'r'                       (empty)               how far a restore has got: a kv.Restoration
 //	'c' 'R'                       (empty)               the epoch(8) at which the chain was last restored after a loss
 //

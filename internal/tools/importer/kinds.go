@@ -2,12 +2,10 @@ package importer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/redis/rueidis"
 
@@ -17,8 +15,8 @@ import (
 
 // collectionKind is how to copy one type of key that has members.
 type collectionKind struct {
-	scan, length, remove string // commands
-	count                func(key string) client.Operand
+	scan, remove string // commands
+	count        func(key string) client.Operand
 	// take adds a page to the contents, and returns the request for the next, or nil after the last.
 	take pageTaker
 	// put adds the step that writes a member. Unless it is to replace one that is there, it leaves that alone.
@@ -29,10 +27,10 @@ type collectionKind struct {
 
 // collectionKinds goes by the names that TYPE gives.
 var collectionKinds = map[string]*collectionKind{
-	"hash":   {scan: "HSCAN", length: "HLEN", remove: "HDEL", count: client.FieldCount, take: scanned((*shard).addFields), put: putField, held: (*client.Client).HGetAll},
-	"set":    {scan: "SSCAN", length: "SCARD", remove: "SREM", count: client.MemberCount, take: scanned(plainly((*contents).addMembers)), put: putMember, held: heldMembers},
-	"zset":   {scan: "ZSCAN", length: "ZCARD", remove: "ZREM", count: client.ScoreCount, take: scanned(plainly((*contents).addScores)), put: putScore, held: heldScores},
-	"stream": {scan: "XRANGE", length: "XLEN", remove: "XTRIM", count: client.LineCount, take: (*shard).addLines, put: putLine, held: heldLines},
+	"hash":   {scan: "HSCAN", remove: "HDEL", count: client.FieldCount, take: scanned((*shard).addFields), put: putField, held: (*client.Client).HGetAll},
+	"set":    {scan: "SSCAN", remove: "SREM", count: client.MemberCount, take: scanned(plainly((*contents).addMembers)), put: putMember, held: heldMembers},
+	"zset":   {scan: "ZSCAN", remove: "ZREM", count: client.ScoreCount, take: scanned(plainly((*contents).addScores)), put: putScore, held: heldScores},
+	"stream": {scan: "XRANGE", remove: "XTRIM", count: client.LineCount, take: (*shard).addLines, put: putLine, held: heldLines},
 }
 
 type (
@@ -91,32 +89,6 @@ func heldMembers(target *client.Client, ctx context.Context, key string) (map[st
 		held[name] = ""
 	}
 	return held, err
-}
-
-// sortedSetSupport asks the target once whether it takes sorted sets. If not, they are left out, and the other keys still go in.
-type sortedSetSupport struct {
-	mu      sync.Mutex
-	known   bool
-	refusal error
-}
-
-// check passes any other type.
-func (s *sortedSetSupport) check(ctx context.Context, target *client.Client, c *contents) error {
-	if c.kind != collectionKinds["zset"] {
-		return nil
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.known {
-		err := commit(ctx, target, client.NewTxn().Do("ZREMRANGEBYRANK", c.key, "1", "0")) // That range is empty.
-		if errors.Is(err, client.ErrInvalid) {
-			s.refusal = unfit("is of type zset, which Picket takes only from format 9 on; run `picket upgrade`, and import again")
-		} else if err != nil && !errors.Is(err, client.ErrWrongType) {
-			return err
-		}
-		s.known = true
-	}
-	return s.refusal
 }
 
 func (c *contents) addScores(pairs []string) error {
