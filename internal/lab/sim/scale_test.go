@@ -69,7 +69,12 @@ func (w *world) loseMajorityAtNextViews(count int) {
 		m.planDue = true
 		w.run(20 * ms)
 		changes := plan.Next(m.state, m.seen, m.time())
-		if views := slices.DeleteFunc(slices.Clone(changes), func(c plan.Change) bool { return c.Chain == nil }); len(views) >= count {
+		notices := slices.DeleteFunc(slices.Clone(changes), func(c plan.Change) bool { return c.Chain == nil || c.Chain.Notice == nil })
+		views := slices.DeleteFunc(slices.Clone(changes), func(c plan.Change) bool { return c.Chain == nil || len(c.Chain.History) == 0 })
+		if len(notices) >= count { // The views follow these (M11).
+			m.commit(changes)
+			m.spreadNotices()
+		} else if len(views) >= count {
 			m.loseMajority()
 			m.state, _ = m.state.Apply(changes)
 			m.current = m.state.Map()

@@ -95,6 +95,9 @@ func TestC5AGapForAMissingDiskOutlastsRoutineOnes(t *testing.T) {
 	c := settled(t, 1, 5, 0)
 	lost := view.Position{View: c.state.Chains[0].View.Number, Seq: 101}
 	c.do("wipe", []string{"a"})
+	c.cutPower()
+	c.do("lost", []string{"a"})
+	c.run(time.Second)
 	for range 2 * maxGaps {
 		c.cutPower()
 	}
