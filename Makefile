@@ -1,8 +1,8 @@
-# `make test` is all that a change must pass. It installs what it lacks. .ci/run adds the longer runs.
+# `make test` is the quick check, and installs what it lacks. .ci/run is all that a change must pass.
 
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release compare generate test test-long lint tools bin/ci clean
+.PHONY: build release compare generate test test-long known lint tools bin/ci clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -11,17 +11,19 @@ build:
 release:
 	.ci/release
 
-# test/ci says what each job runs. A test of over 10 s has the line //ci:long above it, and is left to `make test-long` and .ci/run.
-JOBS = -short
-
+# test/ci says what each job runs. `make test` has each package's quickest tests, and `make test-long` all.
 test: tools bin/ci
-	@bin/ci $(JOBS)
+	@bin/ci -short
 
 test-long: tools bin/ci
-	@bin/ci ^long/ ^lint/darwin
+	@bin/ci ^test/ ^long/ ^lint/
+
+# The scripts of open bugs, which are expected to fail. NAMES picks some of test/known.
+known: tools
+	test/known/run $(NAMES)
 
 lint: tools bin/ci
-	@bin/ci -short ^lint/
+	@bin/ci ^lint/
 
 bin/ci:
 	go build -o $@ ./test/ci
@@ -47,6 +49,7 @@ MISSING = $(strip \
 	$(shell /usr/bin/python3 -c 'import redis' 2>/dev/null || echo python3-redis) \
 	$(shell /usr/bin/python3 -c 'import pyflakes' 2>/dev/null || echo python3-pyflakes) \
 	$(shell /usr/bin/python3 -c 'import mypy' 2>/dev/null || echo python3-mypy) \
+	$(shell command -v shellcheck >/dev/null || echo shellcheck) \
 	$(shell command -v npm >/dev/null || echo npm))
 
 tools:
