@@ -55,6 +55,7 @@ func TestAFoldersHomeIsStoredOnceTheDiskTakesIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	n := start(original)
+	n.beganEmpty = true
 	h, owed := n.findHome()
 	if err := os.Remove(obstacle); err != nil {
 		t.Fatal(err)
