@@ -23,7 +23,7 @@ type Cursor string
 
 // These words are cursors too.
 const (
-	Oldest Cursor = "OLDEST" // before the oldest change that is kept
+	Oldest Cursor = "OLDEST" // before the oldest change that is kept; see [Client.Cursors]
 	Newest Cursor = "NEWEST" // after every change that has been acknowledged
 	First  Cursor = "FIRST"  // before all of a chain that a split has made
 	End    Cursor = "END"    // after all of a chain that a merge has retired
@@ -62,17 +62,27 @@ type Change struct {
 	Args         []string
 }
 
-// Cursors returns a place in each chain's feed, indexed by chain. from is [Oldest] or [Newest].
-// Newest cursors fit together even if slots move meanwhile, so that Follow leaves no gap in a key's changes.
+// Cursors returns a place in each chain's feed, indexed by chain. from is [Oldest] or [Newest]. It waits for every chain.
+//
+// The cursors fit together, so that Follow gives all of each key's changes from some point on. For that, a chain
+// starts after any move of its slots whose other end is no longer kept.
 func (c *Client) Cursors(ctx context.Context, from Cursor) ([]Cursor, error) {
+	if !isWord(from) {
+		return nil, fmt.Errorf("%w: a reader starts at %s or %s, and not at %q", ErrBadCursor, Oldest, Newest, from)
+	}
 	chains, err := c.countChains(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if from == Oldest { // A real cursor for that would fall off before it could be used.
-		return slices.Repeat([]Cursor{from}, chains), nil
+	starts, err := c.resolve(ctx, slices.Repeat([]Cursor{from}, chains), from)
+	if err != nil {
+		return nil, err
 	}
-	return c.takeCursors(ctx, from, chains)
+	cursors := make([]Cursor, len(starts))
+	for chain, s := range starts {
+		cursors[chain] = s.cursor()
+	}
+	return cursors, nil
 }
 
 // countChains may give too few while no manager answers. The pages then tell of the rest.
@@ -103,6 +113,9 @@ const (
 // It goes on through splits and merges, and each key's changes come once and in order. A chain that a split has made
 // since the cursors were taken is read from its start, if its cursor is missing or empty.
 //
+// If any cursor is [Oldest] or [Newest], Follow first resolves those as [Client.Cursors] does, and passes on an empty
+// page for each, so that the word is never saved beside a cursor that has moved.
+//
 // Follow waits out any outage. It ends with ctx, with handle's error, or with one such as [ErrFellOff].
 // Its pages share connections with the Client's other reads, so give it a Client of its own if those are urgent.
 func (c *Client) Follow(ctx context.Context, cursors []Cursor, handle func(Page) error) error {
@@ -118,12 +131,22 @@ func (c *Client) Follow(ctx context.Context, cursors []Cursor, handle func(Page)
 			return fmt.Errorf("%w: there are %d cursors for %d chains", ErrBadCursor, len(cursors), chains)
 		}
 	}
+	cursors = slices.Clone(cursors)
+	for chain, cursor := range cursors {
+		cursors[chain] = cmp.Or(cursor, First)
+	}
+	if slices.ContainsFunc(cursors, isWord) {
+		if cursors, err = c.replaceWords(ctx, cursors, handle); err != nil {
+			return err
+		}
+	}
 	ctx, stop := context.WithCancelCause(ctx)
 	f := &follower{Client: c, open: make(chan struct{}, maxOpenPages), troubled: make(chan struct{}, maxOpenPages), pages: make(chan routedPage)}
 	var readers sync.WaitGroup
 	start := func(chain int, key string, cursor Cursor) {
-		f.passed.Store(chain, cursor)
-		readers.Go(func() { stop(f.follow(ctx, chain, key, cmp.Or(cursor, First))) })
+		from := placeOf(cursor)
+		f.passed.Store(chain, from.at)
+		readers.Go(func() { stop(f.follow(ctx, chain, key, from)) })
 	}
 	for chain, key := range keysByChain(len(cursors)) {
 		start(chain, key, cursors[chain])
@@ -148,29 +171,53 @@ func (c *Client) Follow(ctx context.Context, cursors []Cursor, handle func(Page)
 	return context.Cause(ctx)
 }
 
+// replaceWords resolves the words among some cursors, and passes on each cursor that has changed.
+func (c *Client) replaceWords(ctx context.Context, given []Cursor, handle func(Page) error) ([]Cursor, error) {
+	starts, err := c.resolve(ctx, given, First)
+	if err != nil {
+		return nil, err
+	}
+	cursors := make([]Cursor, len(starts))
+	for chain, s := range starts {
+		if cursors[chain] = s.cursor(); chain >= len(given) || cursors[chain] == given[chain] {
+			continue
+		}
+		page := Page{Chain: chain, Cursor: cursors[chain], Chains: len(starts)}
+		if seq := seqOf(s.at); s.word == "" {
+			page.Behind = 1 // Its end was not looked up, and must not seem to have been reached.
+		} else if s.at != End && s.newest > seq {
+			page.Behind = int64(s.newest - seq)
+		}
+		if err := handle(page); err != nil {
+			return nil, err
+		}
+	}
+	return cursors, nil
+}
+
 type follower struct {
 	*Client
 	// These are semaphores. Chains whose last read failed take turns among themselves, so that they hold up no others.
 	open, troubled chan struct{}
 	pages          chan routedPage
 	passed         sync.Map // by chain, the Cursor up to which its changes have been handled
-	lookouts       sync.Map // by search, its *lookout
 }
 
-func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cursor) error {
+func (f *follower) follow(ctx context.Context, chain int, key string, from place) error {
 	first, turns, via := true, f.open, read
-	var awaited hold  // for the page at this cursor
-	var pinned Cursor // stands for Oldest once its page has had to wait, so that ageing meanwhile is an error
+	var awaited entryRef // for the page at this cursor
 	for rest := time.Duration(0); rest == 0 && ctx.Err() == nil || wait.Sleep(ctx, rest); {
 		turns <- struct{}{}
 		// A page has no deadline. On a slow link it would still be sent, only to be thrown away.
-		page, err := f.page(ctx, 1, via, key, chain, cmp.Or(pinned, cursor))
-		var held hold
-		if err == nil && page.Cursor != cursor {
-			held, err = f.holdOf(ctx, &page, cursor)
+		page, err := f.page(ctx, 1, via, key, chain, from.at)
+		for errors.Is(err, ErrFellOff) {
+			if err = f.slide(ctx, key, chain, &from, err); err != nil {
+				break
+			}
+			page, err = f.page(ctx, 1, via, key, chain, from.at)
 		}
-		page.early = held != hold{} && held != awaited
-		if err == nil && (first || page.Cursor != cursor) {
+		page.early = page.after != awaited && !f.hasPassed(page.after)
+		if err == nil && (first || page.Cursor != from.at) {
 			select {
 			case f.pages <- page:
 				if !page.early {
@@ -191,26 +238,54 @@ func (f *follower) follow(ctx context.Context, chain int, key string, cursor Cur
 		case err != nil:
 			return err
 		case page.early:
-			if waited, err := f.await(ctx, cmp.Or(page.key, key), chain, cmp.Or(pinned, page.oldest, cursor), held); err != nil {
-				return err
-			} else if waited {
-				pinned = cmp.Or(pinned, page.oldest)
-			}
-			awaited, rest = held, 0
+			f.await(ctx, page.after, chain)
+			awaited, rest = page.after, 0
 			continue
 		case page.Cursor == End:
 			<-ctx.Done()
 		case page.Behind > 0:
 			rest = 0
-		case page.Cursor != cursor:
+		case page.Cursor != from.at:
 			rest = minPoll
 		default:
 			rest = min(max(2*rest, minPoll), maxPoll)
 		}
-		cursor, key, first, turns, via = page.Cursor, cmp.Or(page.key, key), false, f.open, read
-		awaited, pinned = hold{}, ""
+		from, key, first, turns, via = place{at: page.Cursor}, cmp.Or(page.key, key), false, f.open, read
 	}
 	return ctx.Err()
+}
+
+func (f *follower) cursorOf(chain int) Cursor {
+	stored, _ := f.passed.Load(chain)
+	cursor, _ := stored.(Cursor)
+	return cmp.Or(cursor, First)
+}
+
+func (f *follower) hasPassed(entry entryRef) bool {
+	cursor := f.cursorOf(entry.chain)
+	return cursor == End || seqOf(cursor) >= view.Seq(entry.seq)
+}
+
+// await returns once the reader has had a source's changes to the slots that it gave to the target, or ctx has ended.
+//
+// A restore numbers the source's entries anew, so its reader may never get to the given one. While that reader stands
+// still, this asks whether the departure lies ahead of it at all. One chain gives slots to another only once.
+func (f *follower) await(ctx context.Context, source entryRef, target int) {
+	isOurs := func(h handOver) bool { return h.leaves && (h.other == target || h.other == unknownChain) }
+	var last, searched Cursor
+	for rest := minPoll; !f.hasPassed(source) && wait.Sleep(ctx, rest); rest = min(2*rest, maxPoll) {
+		cursor := f.cursorOf(source.chain)
+		if rest == maxPoll && cursor == last && cursor != searched {
+			// The source's own reader reports an error that lasts.
+			if found, err := f.handOversAfter(ctx, strconv.Itoa(rand.Int()), source.chain, cursor); err == nil {
+				if !slices.ContainsFunc(found.ahead, isOurs) {
+					return
+				}
+				searched = cursor
+			}
+		}
+		last = cursor
+	}
 }
 
 // entryRef is an entry of some chain's feed. The zero value is none.
@@ -223,11 +298,8 @@ type entryRef struct {
 type routedPage struct {
 	Page
 	key   string   // routes a request to the chain's members
-	slot  int64    // its first
 	after entryRef // must be handled before this page, since slots have come from that chain
 	early bool     // it must wait for changes in other chains
-	// oldest is the position that Oldest stood for, if the page was read from there.
-	oldest Cursor
 }
 
 // page gives up after so many failed attempts.
@@ -266,7 +338,6 @@ func parsePage(chain int, reply rueidis.RedisMessage, err error) (routedPage, er
 	page := routedPage{Page: Page{Chain: chain, Cursor: Cursor(p.text(parts[0])), Behind: p.number(parts[2]), Chains: chain + 1}}
 	if len(parts) >= 6 {
 		page.Chains, page.key = int(min(p.number(parts[3]), view.MaxChainIDs)), slotKeys()[uint64(p.number(parts[5]))%view.SlotCount]
-		page.slot = p.number(parts[5])
 		if after := p.array(parts[4], 0); len(after) == 2 {
 			page.after = entryRef{int(p.number(after[0])), uint64(p.number(after[1]))}
 		}

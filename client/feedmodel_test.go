@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -52,6 +53,13 @@ func (c *modelChain) log(effects kv.Batch) view.Position {
 	return c.Newest()
 }
 
+// age drops up to so many of the oldest entries.
+func (c *modelChain) age(entries int) {
+	if aged := min(entries, len(c.entries)); aged > 0 {
+		c.oldest, c.entries = c.entries[aged-1].Position, c.entries[aged:]
+	}
+}
+
 func (c *modelChain) step(stage view.Stage) {
 	c.tenure.Stage, c.tenure.Slots = stage, slotsOf(c.keys)
 	c.log(kv.MoveStep(c.tenure, nil))
@@ -71,6 +79,8 @@ type feedModel struct {
 	*rand.Rand
 	chains, live []*modelChain // by ID, and in slot order
 	keyOf        []int         // by write
+	lastRelease  bool          // Its nodes do not know DETAILS.
+	beforeAnswer func()
 }
 
 func (m *feedModel) addChain(at int, keys ...int) *modelChain {
@@ -120,9 +130,7 @@ func (m *feedModel) change(lossy bool) {
 		c.retired, m.live = true, slices.Delete(m.live, i, i+1)
 	case event < 8 && lossy:
 		c = m.chains[m.IntN(len(m.chains))]
-		if aged := min(m.IntN(2*len(c.entries)+1), len(c.entries)); aged > 0 {
-			c.oldest, c.entries = c.entries[aged-1].Position, c.entries[aged:]
-		}
+		c.age(m.IntN(2*len(c.entries) + 1))
 		c.gone = c.gone || c.retired && len(c.entries) == 0 && m.IntN(2) == 0
 	case event == 8 && lossy: // It is lost, and restored.
 		c.oldest, c.entries, c.view = view.Position{Seq: 1}, nil, c.view+1
@@ -143,6 +151,12 @@ func (m *feedModel) answer(words []string) string {
 	if words[1] == "CHAINS" {
 		return fmt.Sprint(":", len(m.chains))
 	}
+	if m.lastRelease && slices.Contains(words, "DETAILS") {
+		return "-ERR syntax error"
+	}
+	if m.beforeAnswer != nil {
+		m.beforeAnswer()
+	}
 	var args [][]byte
 	for _, word := range words[2:] {
 		args = append(args, []byte(word))
@@ -161,13 +175,13 @@ func (m *feedModel) answer(words []string) string {
 	return strings.TrimSuffix(string(page), "\r\n")
 }
 
-// A reader starts on a cluster with a random past, and restarts at random while moves go on.
-// It must get each write that the feeds have once, and each key's in order.
+// A reader starts on a cluster with a random past, which goes on changing as it does, and then restarts at random.
+// It must get all of each key's writes from some point on, in order, or else an error.
 func TestFollowAgainstAModel(t *testing.T) {
 	var runs sync.WaitGroup
 	for first := range uint64(20) {
 		runs.Go(func() {
-			for seed := first; seed < 100; seed += 20 {
+			for seed := first; seed < 400; seed += 20 {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) { followModel(t, seed) })
 			}
 		})
@@ -175,48 +189,107 @@ func TestFollowAgainstAModel(t *testing.T) {
 	runs.Wait()
 }
 
+// modelReader saves its cursors as a program does, and checks what it hears.
+type modelReader struct {
+	*feedModel
+	cursors []Cursor
+	latest  map[int]int // by key, the last write heard
+}
+
+func (r *modelReader) hear(page Page) error {
+	if len(page.Entries) > 0 && slices.ContainsFunc(r.cursors, isWord) {
+		return fmt.Errorf("chain %d gives entries while a word is saved", page.Chain)
+	}
+	for _, e := range page.Entries {
+		write := int(e.Time.UnixMilli())
+		key := r.keyOf[write]
+		if last := r.latest[key]; last > 0 && write != r.nextWrite(key, last) {
+			return fmt.Errorf("chain %d gives write %d of key %d after write %d", page.Chain, write, key, last)
+		}
+		r.latest[key] = write
+	}
+	for len(r.cursors) <= page.Chain {
+		r.cursors = append(r.cursors, "")
+	}
+	r.cursors[page.Chain] = page.Cursor
+	return nil
+}
+
+// nextWrite returns the key's first write after the given one, or 0.
+func (m *feedModel) nextWrite(key, after int) int {
+	if i := slices.Index(m.keyOf[after+1:], key); i >= 0 {
+		return after + 1 + i
+	}
+	return 0
+}
+
+func (r *modelReader) hasReadAll() bool {
+	return len(r.cursors) == len(r.chains) && !slices.ContainsFunc(r.chains, func(c *modelChain) bool {
+		cursor := r.cursors[c.id]
+		return cursor != End && (isWord(cursor) || seqOf(cursor) != c.Newest().Seq)
+	})
+}
+
 func followModel(t *testing.T, seed uint64) {
-	m := &feedModel{Rand: rand.New(rand.NewPCG(seed, 0)), keyOf: []int{-1}}
+	m := &feedModel{Rand: rand.New(rand.NewPCG(seed, 0)), keyOf: []int{-1}, lastRelease: seed%5 == 4}
 	m.addChain(0, 0, 1, 2, 3)
 	m.addChain(1, 4, 5, 6, 7)
+	whole := seed%7 == 0 && !m.lastRelease // No entry is lost, so the reader must get every write.
 	for range 4 + m.IntN(20) {
-		m.change(true)
+		m.change(!whole)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	cursors, changesLeft := slices.Repeat([]Cursor{Oldest}, len(m.chains)), 4
 	c := (&scriptedNode{feed: m.answer}).dial(t)
-	heard, latest := map[int]bool{0: true}, map[int]int{}
-	for done := false; !done; {
-		err := c.Follow(ctx, slices.Clone(cursors), func(page Page) error {
+	r := &modelReader{feedModel: m, cursors: slices.Repeat([]Cursor{Oldest}, len(m.chains)), latest: map[int]int{}}
+	changesLeft, agedSinceStart, heard := 6, false, 0
+	m.beforeAnswer = func() {
+		if changesLeft == 0 || m.IntN(8) > 0 {
+			return
+		}
+		if changesLeft--; seed%3 == 0 && !whole {
+			m.chains[m.IntN(len(m.chains))].age(1 + m.IntN(4))
+			agedSinceStart = true
+		} else {
+			m.change(false)
+		}
+	}
+	var err error
+	if from := []Cursor{Oldest, Newest}[seed/2%2]; seed%2 == 0 && (from == Oldest || !whole) {
+		r.cursors, err = c.Cursors(ctx, from)
+	}
+	for done := false; !done && (err == nil || err == io.EOF); {
+		err = c.Follow(ctx, slices.Clone(r.cursors), func(page Page) error {
 			m.Lock()
 			defer m.Unlock()
-			for _, e := range page.Entries {
-				write := int(e.Time.UnixMilli())
-				key := m.keyOf[write]
-				if write <= latest[key] {
-					return fmt.Errorf("chain %d gives write %d of key %d after write %d", page.Chain, write, key, latest[key])
-				}
-				heard[write], latest[key] = true, write
+			if done {
+				return io.EOF
+			} else if err := r.hear(page); err != nil {
+				return err
 			}
-			for len(cursors) <= page.Chain {
-				cursors = append(cursors, "")
+			heard += len(page.Entries)
+			if done = r.hasReadAll(); done {
+				changesLeft = 0
 			}
-			cursors[page.Chain] = page.Cursor
-			if changesLeft > 0 && m.IntN(3) == 0 {
-				changesLeft--
-				m.change(false)
-			}
-			done = !slices.ContainsFunc(m.chains, func(c *modelChain) bool {
-				return slices.ContainsFunc(c.entries, func(e kv.Entry) bool { return !heard[int(e.Time)] })
-			})
 			if done || (len(page.Entries) > 0 || page.Cursor == End) && m.IntN(4+len(m.chains)) == 0 {
 				return io.EOF
 			}
 			return nil
 		})
-		if err != io.EOF {
-			t.Fatalf("at %v: %v", cursors, err)
+	}
+	m.Lock()
+	defer m.Unlock()
+	if errors.Is(err, ErrFellOff) && agedSinceStart {
+		return
+	} else if err != io.EOF {
+		t.Fatalf("at %v: %v", r.cursors, err)
+	}
+	for key, last := range r.latest {
+		if m.nextWrite(key, last) != 0 {
+			t.Errorf("the reader is left with write %d of key %d, which is not its last", last, key)
 		}
+	}
+	if writes := len(m.keyOf) - 1; whole && heard != writes {
+		t.Errorf("the reader has %d of the %d writes, though all are kept", heard, writes)
 	}
 }

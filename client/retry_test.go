@@ -387,7 +387,7 @@ func followUntil(t *testing.T, chains, pages int, within time.Duration, page fun
 	}}).dial(t)
 	ctx, cancel := context.WithTimeout(t.Context(), within)
 	defer cancel()
-	err := c.Follow(ctx, slices.Repeat([]Cursor{Oldest}, chains), func(Page) error {
+	err := c.Follow(ctx, slices.Repeat([]Cursor{"1-1-0"}, chains), func(Page) error {
 		if pages--; pages == 0 {
 			return io.EOF
 		}

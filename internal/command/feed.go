@@ -50,12 +50,13 @@ type Feed struct {
 	raw, moves bool
 	users      bool
 	nextMove   bool
+	details    bool
 	keys       *acl.Keys // that the reader may see
 	// stamp is in each cursor, and ties it to one chain of one cluster.
 	stamp uint32
 }
 
-// ParseFeed parses what follows the name in: PICKET FEED chain OLDEST|NEWEST|cursor [COUNT n] [MOVES] [NEXTMOVE] [RAW] [USERS] [KEYS patterns]
+// ParseFeed parses what follows the name in: PICKET FEED chain OLDEST|NEWEST|cursor [COUNT n] [MOVES] [NEXTMOVE [DETAILS]] [RAW] [USERS] [KEYS patterns]
 // There must be at least the first two words.
 func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 	id, ok := parseInt(args[0])
@@ -88,6 +89,8 @@ func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 			f.moves = true
 		case Is(options[0], "nextmove"):
 			f.nextMove = true
+		case Is(options[0], "details") && f.nextMove:
+			f.details = true
 		case Is(options[0], "users"):
 			f.users = true
 		case Is(options[0], "keys") && len(options) > 1 && len(options[1]) <= acl.MaxRules && f.keys == nil:

@@ -7,9 +7,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
-// The entry with which slots came to a chain may have aged out, or been lost in a restore. But while a feed has older
-// changes to those slots, it also has the entry with which they left. NEXTMOVE lets a reader look for that one, and
-// the moves' epochs, which rise along each slot's way, tell it which chain to read first (F6).
+// NEXTMOVE finds a chain's next hand-over, so that a new reader can choose cursors that fit together (F6).
 
 // lookAheadBytes is about the most that one NEXTMOVE reads.
 const lookAheadBytes = 1 << 20
@@ -33,8 +31,6 @@ type pastMoves struct {
 	// copy and took are the same for a target.
 	copy view.Position
 	took view.Move
-	// unrelated is what view.Map.UnrelatedTo says, or nil if that is not known.
-	unrelated []byte
 }
 
 // NoteMoves reads what NEXTMOVE needs of the chain's state. It comes before Page.
@@ -60,13 +56,6 @@ func (f *Feed) NoteMoves(state kv.Reader) {
 		}
 	}
 	f.Life.moves = m
-}
-
-// NoteUnrelated follows NoteMoves. A map that has yet to hear of the chain's last hand-over says nothing.
-func (f *Feed) NoteUnrelated(m *view.Map) {
-	if f.nextMove && f.count == 0 && !m.Alarm && m.Chain(f.Chain).Epoch >= f.Life.moves.epoch {
-		f.Life.moves.unrelated = m.UnrelatedTo(f.Chain)
-	}
 }
 
 // lookAhead is Page for NEXTMOVE. With COUNT 0 it reads no entry.
@@ -121,23 +110,20 @@ func (f Feed) nothingAhead(out []byte, cursor string) []byte {
 
 // appendAhead appends a reply to NEXTMOVE. whole says that the request's cursor is before every hand-over that the chain has had.
 func (f Feed) appendAhead(out []byte, cursor, what string, epoch view.Epoch, whole bool) []byte {
-	unrelated := f.Life.moves.unrelated
-	out = AppendArray(out, 4+int(boolean(unrelated != nil).number))
-	out = AppendInt(AppendInt(AppendBulk(AppendBulk(out, cursor), what), int64(epoch)), boolean(whole).number)
-	if unrelated != nil {
-		out = AppendBulk(out, unrelated)
-	}
-	return out
+	return AppendInt(AppendInt(AppendBulk(AppendBulk(AppendArray(out, 4), cursor), what), int64(epoch)), boolean(whole).number)
 }
 
-// appendHandOver is appendAhead for an entry with which slots leave or come. Its fifth part has the last of them,
-// the entry's own cursor, from which a reader can search on, and the other chain.
+// appendHandOver is appendAhead for an entry with which slots leave or come.
+// DETAILS adds the entry's own cursor, from which a reader can search on, and the other chain.
 func (f Feed) appendHandOver(out []byte, e kv.Entry, move view.Move, whole bool) []byte {
 	what, other := aheadOut, move.To
 	if move.To == f.Chain {
 		what, other = aheadIn, move.From
 	}
-	out = AppendBulk(AppendBulk(AppendArray(out, 5), f.cursor(e.Prev())), what)
+	if !f.details {
+		return f.appendAhead(out, f.cursor(e.Prev()), what, move.Epoch, whole)
+	}
+	out = AppendBulk(AppendBulk(AppendArray(out, 6), f.cursor(e.Prev())), what)
 	out = AppendInt(AppendInt(out, int64(move.Epoch)), boolean(whole).number)
-	return AppendInt(AppendBulk(AppendInt(AppendArray(out, 3), int64(move.Slots.Last)), f.cursor(e.Position)), int64(other))
+	return AppendInt(AppendBulk(out, f.cursor(e.Position)), int64(other))
 }

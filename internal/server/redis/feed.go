@@ -210,7 +210,6 @@ func (s *Session) ownFeedPage(await func(context.Context, chain.Awaiter) (chain.
 			feed.Life.Born, feed.Life.Unborn = command.Birth(state)
 		}
 		feed.NoteMoves(state)
-		feed.NoteUnrelated(s.node.Map())
 		if replica := s.node.Replica(feed.Chain); replica != nil {
 			page, refusal = feed.Page(replica.History(), nil)
 		} else {

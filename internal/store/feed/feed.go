@@ -285,7 +285,7 @@ type block struct {
 	dated kv.Timestamp
 	// made is the date of its newest entry, in a block of a copy. Otherwise it is 0.
 	made kv.Timestamp
-	// mayLinger says that the block is known to give no slots away.
+	// mayLinger says that this process has applied the block's entries, so that it knows their age.
 	mayLinger bool
 
 	entries []kv.Entry  // until it has been written, or once it lingers with no file; they are only ever appended to
@@ -361,9 +361,6 @@ func (c *Chain) Add(e kv.Entry, refs []blob.Ref) {
 		c.open.refs = append(c.open.refs, reference{e.Seq, ref})
 	}
 	c.open.add(e, now)
-	if givesSlotsAway(e.Effects) {
-		c.open.mayLinger = false
-	}
 	c.room = c.open.entries[len(c.open.entries):]
 	if c.open.ran > 0 {
 		c.seal()

@@ -10,24 +10,12 @@ import (
 
 // A new reader starts at the entry that is next to expire, and its first page may have to wait for another chain's (F6).
 // So expired blocks linger for a moment: Oldest has passed them, but a reader that is among them can still go on.
-//
-// Nothing lingers up to an entry with which slots leave. A reader searches from Oldest for those entries, and if it
-// finds none, it takes no older change to those slots to be left. The older changes would then come after the newer.
 
 // maxLoadedBytes bounds the memory that one trim takes for lingering blocks. Readers fall off the rest.
 const maxLoadedBytes = 8 << 20
 
 // linger is two trims, since a block may expire a whole trim late.
 func (o Options) linger() time.Duration { return 2 * o.trimEvery() }
-
-// givesSlotsAway is true of a freeze too, which stands for its release in a search.
-func givesSlotsAway(effects kv.Batch) bool {
-	if !kv.IsMoveStep(effects) {
-		return false
-	}
-	t, _ := kv.TenureIn(effects)
-	return t.Stage == view.Frozen || t.Stage == view.Released
-}
 
 // stillLingering returns the last of some expired blocks.
 func (o Options) stillLingering(expired []*block, now time.Duration) []*block {

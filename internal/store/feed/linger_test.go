@@ -10,8 +10,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
-func TestAReaderAtTheStartOutlastsAnExpiryUnlessSlotsLeave(t *testing.T) {
-	for stage, lingers := range map[view.Stage]bool{view.Acquired: true, view.Frozen: false, view.Released: false} {
+func TestAReaderAtTheStartOutlastsAnExpiry(t *testing.T) {
+	for _, stage := range []view.Stage{view.Acquired, view.Frozen, view.Released} {
 		synctest.Test(t, func(t *testing.T) {
 			n := newNode(t, &history{})
 			time.Sleep(time.Millisecond)
@@ -39,7 +39,7 @@ func TestAReaderAtTheStartOutlastsAnExpiryUnlessSlotsLeave(t *testing.T) {
 			if oldest, any := c.Oldest(3); any {
 				t.Errorf("a new reader would start at %v", oldest)
 			}
-			expect("just after the expiry", lingers, lingers, true)
+			expect("just after the expiry", true, true, true)
 			time.Sleep(time.Second)
 			expect("a moment later", false, false, false)
 		})
