@@ -61,6 +61,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	welcome(local, time.Since(began))
 
 	go reportDeaths(ctx, local)
+	go vouchForClock(ctx, local)
 	if c.Traffic {
 		err = runTraffic(ctx, local)
 	} else {

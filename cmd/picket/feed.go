@@ -59,7 +59,9 @@ func (c *feedCommand) Run(ctx context.Context) error {
 	}
 	defer func() { store.Close() }()
 	cursors, err := c.start(ctx, store)
-	if err != nil {
+	if ctx.Err() != nil { // It has printed nothing, so the next run may as well start afresh.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if err := endHalfLine(os.Stdout, "/dev/stdout"); err != nil {
@@ -109,7 +111,7 @@ func (c *feedCommand) Run(ctx context.Context) error {
 	if err == errCaughtUp || ctx.Err() != nil {
 		err = nil
 	} else if errors.Is(err, client.ErrFellOff) && c.Cursors != "" {
-		err = fmt.Errorf("%w (put that word in the chain's place in %s)", err, c.Cursors)
+		err = fmt.Errorf("%w (after FELLOFF, put that word in the chain's place in %s)", err, c.Cursors)
 	}
 	return errors.Join(err, c.save(cursors, os.Stdout))
 }

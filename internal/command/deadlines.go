@@ -7,8 +7,8 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
-// A deadline does nothing by itself: a key is there until an entry deletes it (E3). So reads never
-// look at deadlines, and the replicas cannot disagree about what has expired.
+// A deadline does nothing by itself: a key is there until an entry deletes it (E3). So the replicas
+// cannot disagree about what has expired. A read that meets a deadline which has passed waits for that entry.
 //
 // A key's deadlines lie among its own fields, and go wherever it does. To find them in time, the key has
 // one alarm, which is no later than any of them and is listed in the chain's schedule. Putting a deadline

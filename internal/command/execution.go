@@ -30,6 +30,8 @@ type execution struct {
 	overworked      bool     // visits has passed its limit, even if the execution then recovered
 	turn            kv.Turn  // of a write, or of a read that has followed one to the head
 	clock           kv.Clock // of any other read
+	reading         bool     // It is a read that must show nothing overdue (E3).
+	metOverdue      bool     // It has met a deadline that has surely passed.
 
 	user      *acl.User // who has sent the request
 	signature signature // for its effects
@@ -58,7 +60,7 @@ func newExecution() *execution {
 func (x *execution) begin(state kv.Reader, turn kv.Turn, clock kv.Clock) {
 	x.state, x.turn, x.clock, x.err, x.bytesRead = state, turn, clock, nil, 0
 	x.readLimit, x.writeLimit, x.visits, x.overworked = maxRead, maxEffects, 0, false
-	x.result, x.spared = 0, 0
+	x.result, x.spared, x.reading, x.metOverdue = 0, 0, false, false
 	x.work, x.workLimit, x.needsClock, x.scripting = 0, math.MaxInt, false, scripting{}
 }
 

@@ -41,8 +41,9 @@ type Request struct {
 	plain plain // the body, if the request is one command
 	txn   txn   // the body, if the request is a TXN
 
-	putOff error
-	hasher hash.Hash
+	putOff  error
+	overdue bool // see Overdue
+	hasher  hash.Hash
 }
 
 // call is a command with its arguments, the name left out.
@@ -205,13 +206,19 @@ func (r *Request) read(state kv.Reader, turn *kv.Turn, clock kv.Clock, p Protoco
 	if turn != nil {
 		x.turn, x.workLimit = *turn, maxWork
 	}
-	if r.unbound {
-		out = AppendError(out, ErrUnbound.Error())
-	} else if clock != nil && x.seesStranded(r, clock.Stranded()) {
-		out = AppendError(out, errStranded.Error())
+	var refusal error
+	// A head knows whether anything is due. A read with no clock is the program's own, and sees all that is stored.
+	if x.reading = clock != nil || x.turn.Overdue || x.turn.Doubt != (kv.Doubt{}); r.unbound {
+		refusal = ErrUnbound
+	} else if x.reading {
+		refusal = x.anyOverdue(r)
+	}
+	if refusal != nil {
+		out = AppendError(out, refusal.Error())
 	} else {
 		out = r.body.run(x, p, out)
 	}
+	r.overdue = x.metOverdue
 	x.state, x.clock, x.turn.Watches = nil, nil, nil
 	return out
 }
@@ -238,7 +245,7 @@ func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte)
 	if r.IsWrite() {
 		effects, reply = r.write(state, turn, p, out)
 	} else {
-		reply = r.read(state, &turn, nil, p, out)
+		effects, reply = r.readAtHead(state, turn, p, out)
 	}
 	if turn.Budget.Spent() {
 		r.putOff = nil

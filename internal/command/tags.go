@@ -81,6 +81,9 @@ func tagScan(x *execution, c call, _ Protocol, out []byte) []byte {
 		}
 		return x.err == nil
 	})
+	for _, name := range names {
+		x.refuseOverdue(appendKey(nil, view.SlotOf(name), name))
+	}
 	return AppendScan(out, pager.next, names)
 }
 
@@ -101,6 +104,9 @@ func tagExport(x *execution, c call, _ Protocol, out []byte) []byte {
 		}
 		return x.err == nil
 	})
+	for _, key := range keys {
+		x.refuseOverdue(key)
+	}
 	if x.err != nil {
 		return out
 	}

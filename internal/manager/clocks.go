@@ -6,33 +6,26 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/net/control"
-	"github.com/tallow-arcade/picket/internal/protocol/timeofday"
 )
 
 // clockProblems reports the nodes that are in doubt of the time of day (E1).
 func clockProblems(s *control.Status, add func(what, remedy string)) {
 	var jump time.Duration // the longest
-	needsOperator := false
 	for _, n := range s.Nodes {
 		if math.Abs(n.ClockJump) > jump.Abs().Seconds() {
 			jump = time.Duration(math.Round(n.ClockJump)) * time.Second
 		}
-		needsOperator = needsOperator || n.ClockJump > (timeofday.LongestDoubt+timeofday.SmallestJump).Seconds()
 	}
 	if doubting := nodesThat(s, func(n control.NodeStatus) bool { return n.ClockDoubted }); len(doubting) > 0 {
 		how := "disagree or have jumped" // The previous release says no more.
 		if jump > 0 {
-			how = fmt.Sprintf("have jumped ahead by %v", jump)
+			how = fmt.Sprintf("have jumped ahead by %v, or the nodes were stopped for so long", jump)
 		} else if jump < 0 {
 			how = fmt.Sprintf("have jumped back by %v", -jump)
 		}
-		otherwise := "The cluster believes them by itself within the hour, or at once after `picket clock accept`"
-		if needsOperator {
-			otherwise = "If they are right, run `picket clock accept`. The cluster waits for that"
-		}
 		add(fmt.Sprintf("Most clocks %s, so %s (%s) expire nothing by the later time, and refuse requests that see a deadline between the two.",
 			how, counted(len(doubting), "node"), abridge(doubting)),
-			"Check the time of day on the nodes. If it is wrong, set it right. "+otherwise+", and then deletes what is due.")
+			"Check the time of day on the nodes. If it is wrong, set it right. If they are right, run `picket clock accept`. The cluster waits for that, and then deletes what is due.")
 	}
 	if lone := nodesThat(s, func(n control.NodeStatus) bool { return n.LoneClock }); len(lone) > 0 {
 		add(fmt.Sprintf("Chains headed by %s (%s) refuse writes with a lifetime, or count it from the later clock, and expire keys late or not at all: since the node started, too few of its peers' machines have shown it the same time.",

@@ -36,14 +36,12 @@ func (n *node) readTimeOfDay() {
 
 func (r *replica) TimeOfDay() (kv.Timestamp, kv.Doubt) { return r.node.clock.Read().At(now()) }
 
-func (r *replica) Stranded() kv.Timestamp { return r.gate.Stranded() }
-
 // watchClock reports whether a jump is in doubt (E1), and logs when that begins and ends.
 func (n *node) watchClock(before bool) (doubted bool) {
 	status := n.clock.Read().Status
 	switch doubted = status.Jump != 0; {
 	case doubted && !before:
-		n.Logger.Error("most clocks have jumped together, so deadlines between the old time and the new are held; see `picket status`",
+		n.Logger.Error("most clocks are far from the time that was trusted, so deadlines between the two are held; if the clocks are right, run `picket clock accept`",
 			"jump", status.Jump.Round(time.Second), "needs_operator", status.NeedsOperator)
 	case before && !doubted:
 		n.Logger.Info("the time of day is no longer in doubt")

@@ -126,8 +126,8 @@ func (n *node) join(m *view.Map) *cluster {
 	for id, entry := range m.Chains {
 		c.chains.noteEntry(view.ChainID(id), entry)
 	}
-	memo := n.recallJump() // before any replica hears a peer
-	n.background(func() { n.keepJump(memo) })
+	last := n.recallTime() // before any replica hears a peer
+	n.background(func() { n.keepTime(last) })
 	for _, id := range c.found {
 		c.chains.grow(int(id) + 1) // The first map may come from a manager that is behind.
 		n.startReplica(c, id, m.Settings)

@@ -381,8 +381,6 @@ func giveUp[T comparable](f *fakeChain, waiting *[]T, request T, fail func()) {
 
 func (r *fakeReplica) TimeOfDay() (kv.Timestamp, kv.Doubt) { return fakeTime(r.doubtsClock.Load()) }
 
-func (r *fakeReplica) Stranded() kv.Timestamp { return 0 }
-
 // fakeTime in doubt is that of a node which knows only how late it can be.
 func fakeTime(inDoubt bool) (now kv.Timestamp, doubt kv.Doubt) {
 	now = kv.Timestamp(time.Now().UnixMilli())

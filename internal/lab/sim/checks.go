@@ -53,7 +53,7 @@ const (
 	OnTime          Check = "no key or field expires early, though one clock is wrong, or all jump for a while"
 	NoIdleDoubt     Check = "no member doubts the time for drift, or for a jump that is over"
 	StaysGone       Check = "a replica shows a key as expired only once no other can show it again"
-	NotStranded     Check = "a member of a chain that has long been unable to commit shows no key past its deadline"
+	NotOverdue      Check = "no member shows a key past its deadline, or refuses one before it"
 	Expires         Check = "a chain that can write deletes what is past its deadline"
 	WatchHolds      Check = "an EXEC applies whole, and only if no watched key has been written"
 	LinesInOrder    Check = "a stream's IDs rise, whatever the clocks do"

@@ -12,7 +12,8 @@ import (
 const year = 365 * 24 * time.Hour
 
 // keepingTime is the story of long-lived processes whose clocks all follow one time server, which errs (E1).
-// A node leaves its chains, the clocks are corrected, and it returns. Then they jump ahead amid restarts, and jump back.
+// A node leaves its chains, the clocks are corrected, and it returns. Then they jump ahead amid restarts, jump back,
+// creep ahead, and are wrong at a start of all nodes.
 // No rental may go early throughout, and no doubt may be left once the clocks are right.
 func (w *world) keepingTime() {
 	w.shape.nodes, w.shape.machines = max(w.shape.nodes, 6), max(w.shape.machines, 6)
@@ -30,16 +31,16 @@ func (w *world) keepingTime() {
 	w.awaitReturn(former)
 
 	w.jumpAhead()
-	w.jumpBack()
+	oneOf(w, w.jumpBack, w.creepAhead, w.startAhead)()
 	w.calm()
 }
 
-// correctClocks slews them if they are nearly right, and steps them if not.
+// correctClocks slews them if they are nearly right, and otherwise steps them, and tells the cluster so.
 func (w *world) correctClocks() {
 	if w.dayShift > time.Minute {
 		w.shiftClocks(0)
 		w.run(w.leases(1))
-		w.runUntil(2*w.now, func() bool { return w.doubter() == nil })
+		w.acceptTime()
 	}
 	for w.dayShift > 0 {
 		w.shiftClocks(w.dayShift - time.Second)
@@ -71,7 +72,7 @@ func (w *world) awaitReturn(former *node) {
 // jumpAhead lasts longer than the right time had, so that waiting would have ended the doubt.
 func (w *world) jumpAhead() {
 	end := 2*w.now + w.leases(3)
-	w.shiftClocks(oneOf(w, 2*time.Hour, year))
+	w.shiftClocks(oneOf(w, 2*longTerm, year))
 	w.run(w.leases(0.5))
 	w.useRentals()
 	for range oneOf(w, 0, 2, 5) {
@@ -103,19 +104,68 @@ func (w *world) jumpAhead() {
 	w.runSure(w.leases(4))
 }
 
-// restartAll keeps each node's memo of the jump, except that of the forgetful one.
+// restartAll keeps the time that each node has stored, except that of the forgetful one.
 func (w *world) restartAll(forgetful *node) {
 	w.tracef("every node restarts")
+	w.startedInDoubt = true
 	for _, n := range w.nodes {
-		memo := n.day.Read().Memo
-		n.crash()
-		n.start()
-		if n != forgetful {
-			n.day.Recall(memo)
+		if n.crash(); n == forgetful {
+			n.disk.lastTime = 0
 		}
+		n.start()
 	}
 	w.run(w.leases(1))
 	w.checkMending()
+}
+
+// creepAhead takes steps of which none is a jump, and which add up to more than a long rental.
+func (w *world) creepAhead() {
+	for w.crept = true; w.dayShift < 2*longTerm; {
+		w.shiftClocks(w.dayShift + 9*time.Second)
+		w.run(w.leases(0.05))
+	}
+	w.useRentals()
+	w.run(w.leases(3))
+	w.shiftClocks(0)
+	w.run(w.leases(1.5))
+	w.runSure(w.leases(1))
+}
+
+// startAhead has the clocks go wrong while all nodes are down. What they have stored is a little behind the true time.
+func (w *world) startAhead() {
+	w.startedInDoubt = true
+	for _, n := range w.nodes {
+		n.crash()
+		n.disk.lastTime -= min(n.disk.lastTime, 5*time.Minute)
+	}
+	w.shiftClocks(oneOf(w, 2*longTerm, year))
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.run(w.leases(4))
+	w.checkMending()
+	w.useRentals()
+	w.run(w.leases(4))
+	w.shiftClocks(0)
+	w.run(w.leases(5))
+	w.runSure(w.leases(1))
+}
+
+// storeTime is as slow as a real node to store a later time.
+func (n *node) storeTime() {
+	if last := n.day.Read().Last(n.time()); last != 0 && (last < n.disk.lastTime || last >= n.disk.lastTime+time.Minute) {
+		n.disk.lastTime = last
+	}
+}
+
+// acceptTime gives every node the true time, as the operator's word.
+func (w *world) acceptTime() {
+	w.tracef("the operator accepts the time")
+	for _, n := range w.nodes {
+		if n.up {
+			n.day.Accept(time.Duration(epoch.Add(w.now).UnixNano()))
+		}
+	}
 }
 
 // useRentals sends writes that could see the rentals' deadlines (E4).
@@ -128,7 +178,6 @@ func (w *world) useRentals() {
 	}
 }
 
-// jumpBack ends before any node would believe it.
 func (w *world) jumpBack() {
 	w.shiftClocks(-oneOf(w, time.Minute, year))
 	w.run(w.leases(1.5))
@@ -139,7 +188,7 @@ func (w *world) jumpBack() {
 
 func (w *world) shiftClocks(by time.Duration) {
 	w.tracef("every time of day is off by %v", by)
-	w.dayShift = by
+	w.dayShift, w.startedInDoubt = by, w.startedInDoubt && by != 0
 }
 
 func (w *world) setDrained(n *node, drained bool) {
@@ -177,5 +226,3 @@ func (n *node) timeOfDay() time.Duration {
 }
 
 func (r *replica) TimeOfDay() (kv.Timestamp, kv.Doubt) { return r.day.Read().At(r.time()) }
-
-func (r *replica) Stranded() kv.Timestamp { return r.logic.Gate().Stranded() }

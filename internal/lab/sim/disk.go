@@ -17,6 +17,7 @@ type disk struct {
 	// The node keeps these for the managers' sake.
 	memory, backupMemory memory
 	notes, backupNotes   heldNotes
+	lastTime             time.Duration // see timeofday.Reading.Last
 
 	appends, applies  []job
 	syncing, applying bool

@@ -49,7 +49,7 @@ func (n *node) restart() {
 		n.tracef("%v restarts on an empty disk", n)
 		n.reach(EmptyDisk)
 		clear(n.disk.chains)
-		n.disk.memory = memory{}
+		n.disk.memory, n.disk.lastTime = memory{}, 0
 		n.setNotes(nil)
 	}
 	for _, o := range n.chains {

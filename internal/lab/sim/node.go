@@ -113,6 +113,9 @@ func (n *node) start() {
 	n.life++
 	n.process = process{up: true, started: n.time(), day: new(timeofday.Clock), memory: n.disk.memory}
 	n.day.Locate(n.info.Name, func() *view.Map { return n.latest })
+	if n.disk.lastTime != 0 {
+		n.day.Recall(n.disk.lastTime, n.time())
+	}
 	n.pairs = chain.NewPairs(pairHost{n}, n.day, view.Incarnation(1+n.rand.Uint64N(1<<53)))
 	n.tick()
 	n.after(n.upTo(n.leases(1)/3), n.keepReporting)
@@ -128,6 +131,7 @@ func (n *node) start() {
 func (n *node) tick() {
 	now := n.time()
 	n.day.Tick(now, n.timeOfDay())
+	n.storeTime()
 	awake, next := n.pairs.Tick(now)
 	next = min(next, now+time.Second)
 	n.reachIf(len(awake) < len(n.replicas), Rested)

@@ -60,26 +60,28 @@ func (r *rental) isIn(state kv.Reader, clock kv.Clock) bool {
 	return number(r.exists.Read(state, clock, command.RESP2, nil)) == 1
 }
 
+func (r *rental) deadlineIn(state kv.Reader) kv.Timestamp {
+	return kv.Timestamp(number(r.deadline.Read(state, nil, command.RESP2, nil)))
+}
+
 // isRefusedBy reports whether the replica will show the rental neither as there nor as gone.
 func (r *rental) isRefusedBy(at *replica) bool {
 	return bytes.HasPrefix(r.exists.Read(at.stored().open(), at, command.RESP2, nil), []byte("-UNAVAILABLE"))
 }
 
-// glanceLate sees that a member which has long known of an outage refuses the rental, if and only if its deadline has passed.
+// glanceLate sees that a member refuses the rental if and only if its deadline may have passed.
 func (r *rental) glanceLate() {
 	for _, at := range r.oracle.replicas {
 		if at.place() < 0 || at.paused || at.stored() == nil { // Asking the gate would count as a read.
 			continue
 		}
-		now, doubt := at.TimeOfDay()
-		if !r.isIn(at.stored().open(), now) {
+		now, _ := at.TimeOfDay()
+		if !r.isIn(at.stored().open(), nil) {
 			continue
 		}
-		due := kv.Timestamp(number(r.deadline.Read(at.stored().open(), now, command.RESP2, nil))) <= now-doubt.Span
-		settings := at.logic.Settings()
-		outage := at.logic.BlockedFor() > settings.Timing().Patience()+time.Second
-		if refused := r.isRefusedBy(at); refused && !due || !refused && due && outage {
-			at.fail(NotStranded, "%v refuses %s: %t, which is due: %t", at, r.name, refused, due)
+		due := r.deadlineIn(at.stored().open()) <= now
+		if refused := r.isRefusedBy(at); refused != due {
+			at.fail(NotOverdue, "%v refuses %s: %t, which is due: %t", at, r.name, refused, due)
 		}
 	}
 }
@@ -143,7 +145,10 @@ func (w *world) wrongClocks() (wrong int) {
 func (w *world) clockAllowance() (allowance time.Duration, promised bool) {
 	wrong := w.wrongClocks()
 	w.reachIf(wrong == 1, ExpiredDespiteWrongClock)
-	return w.leases(2) + time.Duration(2*chain.MaxDrift*float64(w.now)), wrong <= 1
+	if w.crept {
+		allowance = kv.SmallestJump
+	}
+	return allowance + w.leases(2) + time.Duration(2*chain.MaxDrift*float64(w.now)), wrong <= 1
 }
 
 // acceptTimeIfAsked is an operator who answers a node that waits for one (E1). That takes wrong clocks which
@@ -156,19 +161,17 @@ func (o *oracle) acceptTimeIfAsked() {
 	if o.wrongClocks() <= 1 && !slices.ContainsFunc(o.chains, func(o *oracle) bool { return o.fewClocks }) {
 		o.fail(NoIdleDoubt, "%v waits for the operator", o.nodes[asks])
 	}
-	o.tracef("the operator accepts the time")
-	for _, n := range o.nodes {
-		if n.up {
-			n.day.Accept(time.Duration(epoch.Add(o.now).UnixNano()))
-		}
-	}
+	o.acceptTime()
 }
 
 // checkRentalsEnd sees that a chain which has mended deletes what is past its deadline.
 func (o *oracle) checkRentalsEnd() {
+	if o.startedInDoubt {
+		return
+	}
 	now := kv.Timestamp(epoch.Add(o.now).UnixMilli())
 	overdue := func(r *rental) bool {
-		return r.committed && !r.gone && kv.Timestamp(number(r.deadline.Read(o.state, now, command.RESP2, nil))) < now
+		return r.committed && !r.gone && r.deadlineIn(o.state) < now
 	}
 	if !o.runUntil(resumeWithin, func() bool { o.acceptTimeIfAsked(); return !slices.ContainsFunc(o.rentals, overdue) }) {
 		o.fail(Expires, "%s is still there", o.rentals[slices.IndexFunc(o.rentals, overdue)].name)

@@ -29,6 +29,9 @@ type world struct {
 	nemesis   nemesis
 	// dayShift is how far every machine's time of day is ahead of the true time, beside its own error.
 	dayShift time.Duration
+	// crept says that small steps of all clocks may have taken the trusted time ahead.
+	// startedInDoubt says that all nodes have started among wrong clocks, so that their trusted time lacks the outage.
+	crept, startedInDoubt bool
 	// relapsed says that promise 1 no longer holds; see relapsing.
 	relapsed bool
 	// forgetsGaps has the nodes told of no gap, as if the chains had restarted many times since.

@@ -41,15 +41,10 @@ func (b Bound) ServesLifetimes() bool { return b == Firm || b == Disputed }
 type Clock interface {
 	// TimeOfDay returns the Time and the Doubt of a Turn.
 	TimeOfDay() (Timestamp, Doubt)
-	// Stranded returns the last deadline that an outage may have kept the chain from enforcing, or 0 (E3). It reads no clock.
-	Stranded() Timestamp
 }
 
 // TimeOfDay makes a Timestamp a Clock that stands still, and is right.
 func (t Timestamp) TimeOfDay() (Timestamp, Doubt) { return t, Doubt{} }
-
-// Stranded makes it the Clock of a chain with no outage.
-func (Timestamp) Stranded() Timestamp { return 0 }
 
 // Turn is what the head tells a write that it is about to run.
 type Turn struct {

@@ -43,7 +43,6 @@ type Gate struct {
 	// sealedTag is set while that hash tag alone is being restored (B3).
 	sealedTag atomic.Pointer[kv.TagHash]
 
-	stranded    atomic.Int64 // see Stranded
 	failingOver atomic.Bool
 	headLostAt  atomic.Int64 // 0 unless another member is the head, and is silent
 	warmMate    atomic.Pointer[string]

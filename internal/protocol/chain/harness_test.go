@@ -330,8 +330,6 @@ func (r *request) Ready(ticket chain.Ticket, err error) {
 
 func (r *request) TimeOfDay() (kv.Timestamp, kv.Doubt) { return r.at.clock.Read().At(r.at.now) }
 
-func (r *request) Stranded() kv.Timestamp { return r.at.Gate().Stranded() }
-
 func (r *request) answer(ticket chain.Ticket) bool {
 	r.reply = r.Read(r.at.state, r, command.RESP2, nil)
 	ok := r.at.Gate().Confirm(r.at.now, ticket)

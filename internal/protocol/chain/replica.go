@@ -172,9 +172,6 @@ type Replica struct {
 	newDuties   func() []Duty
 	reported    summary
 	standstills uint64
-	// strandedUntil is when the deadlines of the last outage stop counting as stranded.
-	strandedUntil Time
-	blockedFor    Time // see BlockedFor
 	arbitration
 	learner
 	doubt
@@ -400,7 +397,6 @@ func (r *Replica) noteBlockage() {
 	} else {
 		r.blockedSince = min(r.blockedSince, r.now)
 	}
-	r.noteStranded()
 	if failing := r.anySilent || !r.isOpen() && r.boundByPromise() && !r.expectsHandBack(); failing != r.gate.FailingOver() {
 		r.gate.failingOver.Store(failing)
 	}

@@ -2,12 +2,13 @@
 //
 // A node has one Clock, for all its chains. The Clock keeps a trusted time, which follows the median of the
 // clocks of its own machine and its peers'. If that median jumps, either time may be the wrong one. The Clock
-// then gives the interval between the two, until the jump is undone or believed.
+// then gives the interval between the two, until the clocks return or the operator accepts them.
 //
 // It does no I/O and reads no clock. Every "now" is a reading of the node's steady clock (L2).
 package timeofday
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,14 +26,14 @@ const ClocksNeeded = 3
 const (
 	// SmallestJump is more than clocks that work are ever set by.
 	SmallestJump = kv.SmallestJump
-	// LongestDoubt gives people time to mend a time server. A longer jump ahead is never believed by waiting.
-	LongestDoubt = time.Hour
-	// mostCreep is how far ahead steps of under SmallestJump may take the trusted time. Any more add up to a jump.
-	mostCreep = time.Minute
+	// LongestOutage is how far a start of all nodes may take the time past the last that they trusted. Any more is a jump.
+	LongestOutage = 15 * time.Minute
 	// driftDivisor lets the time of day run 1/64 faster or slower than the steady clock, which is more than chain.MaxDrift.
 	driftDivisor = 64
 	// heedLeases is how long a node that has just got its time, and hears all its mates, still yields to a peer.
 	heedLeases = 10
+	// hearLeases give a peer that knows better the time to say so.
+	hearLeases = 2
 )
 
 // Clock is safe for concurrent use. Its zero value is ready for Tick.
@@ -49,7 +50,7 @@ type Clock struct {
 	chains   map[view.ChainID]struct{} // those of which the node is a member
 	peers    peers
 	belief   *belief // nil until enough clocks have agreed, or a peer has told its own
-	memo     Memo
+	memory   memory
 	tie      tie
 
 	unsettledSince   time.Duration // when the reading's Bound ceased to be Firm
@@ -60,42 +61,21 @@ type Clock struct {
 type belief struct {
 	trusted    offset
 	spread     time.Duration // how much later it may be, until the clocks agree (spread.go)
-	since      time.Duration // when it was first trusted, or the jump that led to it happened
 	heedsUntil time.Duration // see heedLeases
-	crept      time.Duration // how much of mostCreep is spent; it comes back at the rate of drift
-	held       time.Duration // how far the clocks were ahead of it, short of a jump, since mostCreep is spent
-	jump       *jump         // nil unless most clocks are far from the trusted time
+	lead       time.Duration // how far steps of the clocks have taken it ahead of what drift allows; at most SmallestJump
+	jump       *jump         // nil unless most clocks have left the trusted time
 	overruled  *jump         // a minority's, which the operator has called wrong
+	// mayLag says that the node has doubted the clocks ever since its start, so the trusted time may lack an outage.
+	mayLag bool
 }
 
-// jump is a time that most clocks show, and that is not yet believed.
+// jump is a time that most clocks show, and that the node does not trust.
 type jump struct {
-	to        offset
-	at, until time.Duration
+	to offset
 	// byMajority says that most voters have shown it. Until then, the silent ones may return and outvote it.
 	byMajority bool
-}
-
-// needsOperator is true of a jump that would delete what has over an hour to run.
-// Clocks often jump by exactly an hour, and without the margin, noise would decide that case anew at each review.
-func (b *belief) needsOperator() bool {
-	return b.jump != nil && b.jump.to-b.trusted > LongestDoubt+SmallestJump
-}
-
-// Memo is what a node keeps on disk of a jump that waits for the operator. The zero Memo is none.
-type Memo struct {
-	Shown time.Duration `json:"shown"` // what most clocks last showed, counted from 1970
-	Jump  time.Duration `json:"jump"`  // how far that was ahead of the trusted time
-	// ByMinority says that those were most of the clocks heard, but no majority of the voters.
-	ByMinority bool `json:"by_minority,omitempty"`
-}
-
-// Recall takes the Memo of the node's last process, before any peer is heard.
-func (c *Clock) Recall(m Memo) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.memo = m
-	c.review()
+	// trustedSince is when most peers began to be sure of it, or 0.
+	trustedSince time.Duration
 }
 
 // Locate names the clock's node, and says where to find its newest map, which may be nil. The map tells
@@ -135,11 +115,12 @@ func (c *Clock) Tick(now, timeOfDay time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	own := timeOfDay - now
-	if c.belief != nil {
-		// The time daemon corrects the hardware's drift, and the trusted time gets that much even with no peer to ask.
-		most := max(now-c.now, 0) / driftDivisor
-		c.belief.trusted += clamp(own-c.own, -most, most)
-		c.belief.crept = max(c.belief.crept-most, 0)
+	// The time daemon corrects the hardware's drift, and the trusted time gets that much even with no peer to ask.
+	most := max(now-c.now, 0) / driftDivisor
+	slew := clamp(own-c.own, -most, most)
+	c.memory.last += slew
+	if b := c.belief; b != nil {
+		b.trusted, b.lead = b.trusted+slew, max(b.lead-most, 0)
 	}
 	c.now, c.own = max(c.now, now), own
 	c.review()
@@ -185,15 +166,16 @@ func (c *Clock) Accept(timeOfDay time.Duration) bool {
 		c.overrule(told)
 	}
 	if b != nil && b.jump != nil {
-		shown = b.jump.to
+		shown = clamp(told, b.jump.to-b.spread, b.jump.to+b.spread)
 	}
 	if off := (told - shown).Abs(); off > acceptMargin || b != nil && (told-b.trusted).Abs() < off {
 		return false
 	}
 	if b == nil || b.jump != nil {
-		c.belief = &belief{since: c.now}
+		c.belief = new(belief)
 	}
-	c.belief.trusted, c.belief.spread = shown, 0
+	c.belief.trusted, c.belief.spread, c.belief.lead = shown, 0, 0
+	c.memory.keep(shown)
 	c.belief.heedsUntil = 0 // Peers that the operator has not reached yet still tell of the doubt.
 	c.review()
 	return true
@@ -224,19 +206,11 @@ func (c *Clock) review() {
 	if c.belief != nil {
 		c.keepHeeding(v)
 		c.follow(v)
-		c.updateMemo()
+		if len(c.chains) > 0 {
+			c.memory.keep(c.belief.trusted)
+		}
 	}
 	c.publish(v)
-}
-
-func (c *Clock) updateMemo() {
-	switch b := c.belief; {
-	case b.needsOperator():
-		wasByMajority := c.memo != Memo{} && !c.memo.ByMinority
-		c.memo = Memo{Shown: c.now + b.jump.to, Jump: b.jump.to - b.trusted, ByMinority: !b.jump.byMajority && !wasByMajority}
-	case b.jump == nil:
-		c.memo = Memo{}
-	}
 }
 
 // follow moves the trusted time with the clocks, unless they have jumped.
@@ -257,39 +231,40 @@ func (c *Clock) follow(v vote) {
 	if far(heard, b.trusted) && !far(shown, b.trusted) && (b.overruled == nil || far(heard, b.overruled.to)) {
 		shown = heard // Too few to be believed, but they may be right.
 	}
-	if !far(shown, b.trusted) {
-		if b.spread > 0 {
-			shown = c.respread(v)
-		}
-		latest := shown
-		if was := b.trusted + b.held; b.held > 0 && !v.agreesWithin(c.lease) {
-			latest = max(shown, min(was, v.median(was))) // Like the trusted time, it stands until a majority says otherwise.
-		}
-		step := min(shown-b.trusted, mostCreep-b.crept)
-		b.trusted, b.crept, b.jump = b.trusted+step, max(b.crept+step, 0), nil
-		b.held = latest - b.trusted
+	if !far(shown, b.trusted) && b.spread > 0 {
+		shown = c.respread(v)
+	}
+	if lead := b.lead + shown - b.trusted; lead.Abs() <= SmallestJump {
+		b.trusted, b.lead, b.jump, b.mayLag = shown, max(lead, 0), nil, false
 		return
 	}
-	told := c.peers.doubtUntil(b.trusted)
 	if b.jump == nil || far(shown, b.jump.to) {
-		b.jump = &jump{at: c.now}
-		if told == 0 {
-			b.jump.until = c.now + 2*c.lease // The first to see a jump leaves time for a peer with an older time to say so.
-		}
+		b.jump = new(jump)
 	}
-	// The wait grows with the jump, but the old time deserves no longer than it had lasted.
-	wait := min(b.jump.at-b.since, (shown - b.trusted).Abs(), LongestDoubt)
-	b.jump.to, b.jump.until = shown, max(b.jump.until, b.jump.at+wait, told)
+	b.jump.to = shown
 	b.jump.byMajority = b.jump.byMajority || v.near(shown) >= v.majority()
 	if b.spread == 0 && v.agreesWithin(SmallestJump) && !v.agreesWithin(c.lease) {
 		_, b.spread = c.earliest(v) // After a jump, nothing tells which of these clocks were the right ones.
 	}
-	if c.now >= b.jump.until && !b.needsOperator() && v.carries(shown, c.quorum) {
-		c.belief = &belief{trusted: shown, since: b.jump.at, crept: b.crept, spread: b.spread}
+	isMended := b.mayLag && isOutage(b.trusted, shown) && v.carries(shown, c.quorum)
+	if isMended || c.yieldsToPeers(v) {
+		c.belief = &belief{trusted: shown, spread: b.spread}
 		if b.spread > 0 {
 			c.belief.trusted = c.respread(v)
 		}
 	}
+}
+
+// yieldsToPeers reports whether most of the other voters are sure of the time that the clocks have jumped to. Then this
+// node has missed the operator's word, or its steady clock has stood still. Peers that have just started get time to heed it first.
+func (c *Clock) yieldsToPeers(v vote) bool {
+	j := c.belief.jump
+	if v.sureOf(j.to, c.lease) <= (v.among-1)/2 {
+		j.trustedSince = 0
+		return false
+	}
+	j.trustedSince = cmp.Or(j.trustedSince, c.now)
+	return c.now-j.trustedSince >= hearLeases*c.lease
 }
 
 func far(a, b offset) bool { return (a - b).Abs() > SmallestJump }

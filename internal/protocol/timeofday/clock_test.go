@@ -51,6 +51,38 @@ func (w *world) restart(m *machine) {
 	m.SetMember(0, true)
 }
 
+func (w *world) last(m *machine) time.Duration { return m.Read().Last(w.steady(m, w.now)) }
+
+// recall takes 0 for an empty disk.
+func (w *world) recall(m *machine, last time.Duration) {
+	if last != 0 {
+		m.Recall(last, w.steady(m, w.now))
+	}
+}
+
+// stopAll starts every machine again after an outage.
+func (w *world) stopAll(outage time.Duration) {
+	var last []time.Duration
+	for _, m := range w.machines {
+		last = append(last, w.last(m))
+	}
+	w.now += outage
+	for i, m := range w.machines {
+		w.restart(m)
+		w.recall(m, last[i])
+	}
+}
+
+func (w *world) acceptAll(t *testing.T, shift time.Duration) {
+	t.Helper()
+	for _, m := range w.machines {
+		if !m.Accept(epoch + w.now + shift) {
+			t.Fatalf("%s refuses a time that is off by %v", m.name, shift)
+		}
+	}
+	w.run(time.Second, beat)
+}
+
 func (w *world) run(d, step time.Duration) {
 	for end := w.now + d; w.now < end; {
 		w.now += step
@@ -127,46 +159,82 @@ func TestALongJumpAheadOutlastsDaysAndRestarts(t *testing.T) {
 	w.expect(t, 0, 0, time.Millisecond)
 }
 
-func TestOtherJumpsAreBelievedWithinTheHour(t *testing.T) {
-	for jump, wait := range map[time.Duration]time.Duration{time.Minute: time.Minute, -time.Minute: time.Minute, -day: time.Hour} {
+func TestNoJumpIsBelievedByWaiting(t *testing.T) {
+	for _, jump := range []time.Duration{time.Minute, -time.Minute, time.Hour, -day} {
 		w := newWorld(3, time.Millisecond)
 		w.run(2*time.Hour, 500*time.Millisecond)
 		w.skewAll(jump)
-		w.run(wait*95/100, 500*time.Millisecond)
+		w.run(5*time.Hour, 500*time.Millisecond)
 		w.expect(t, min(0, jump), max(0, jump), time.Second)
-		w.run(wait/10, 500*time.Millisecond)
+		w.acceptAll(t, jump)
 		w.expect(t, jump, jump, time.Millisecond)
 	}
 }
 
-func TestALateRestartNeedsNoOperator(t *testing.T) {
+func TestOnlyAShortOutageNeedsNoOperator(t *testing.T) {
 	w := newWorld(5, time.Millisecond)
-	w.now += 30 * day
-	for _, m := range w.machines {
-		w.restart(m)
-	}
+	w.run(3*time.Hour, 500*time.Millisecond)
+	w.stopAll(14 * time.Minute)
+	w.run(2*beat, beat)
+	w.expect(t, 0, 0, 5*time.Millisecond)
+
+	w.stopAll(16 * time.Minute)
+	w.run(time.Hour, 500*time.Millisecond)
+	w.expect(t, -16*time.Minute, 0, time.Second)
+	w.stopAll(time.Minute) // A second start does not make it true either.
+	w.run(time.Minute, beat)
+	w.expect(t, -17*time.Minute, 0, time.Second)
+
+	w.acceptAll(t, 0)
+	w.stopAll(time.Minute)
 	w.run(2*beat, beat)
 	w.expect(t, 0, 0, 5*time.Millisecond)
 }
 
-func TestALongJumpAheadOutlastsARestartOfAll(t *testing.T) {
-	for _, skew := range []time.Duration{day, 0} { // The clocks stay ahead, or are set right during the outage.
+func TestClocksThatGoWrongInAnOutageAreDoubtedUntilTheyReturn(t *testing.T) {
+	const outage = 5 * time.Minute
+	for _, skew := range []time.Duration{2 * day, -2 * day} {
 		w := newWorld(5, time.Millisecond)
-		w.skewAll(day)
-		w.run(time.Minute, beat)
 		w.skewAll(skew)
-		w.now += time.Hour
-		for _, m := range w.machines {
-			memo := m.Read().Memo
-			w.restart(m)
-			m.Recall(memo)
-		}
-		w.run(time.Minute, beat)
-		w.expect(t, 0, skew, 20*time.Millisecond)
-		if memo := w.machines[0].Read().Memo; (memo.Jump - skew).Abs() > time.Second {
-			t.Errorf("with the clocks ahead by %v, the memo is %+v", skew, memo)
-		}
+		w.stopAll(outage)
+		w.neverEarly(t, time.Minute)
+		w.expect(t, min(-outage, skew), max(-outage, skew), time.Second)
+		w.skewAll(0)
+		w.run(time.Second, beat)
+		w.expect(t, 0, 0, 5*time.Millisecond)
 	}
+}
+
+// Three nodes have been down for a week when the other two restart. They all start together, or those three first.
+func TestNodesThatWereLongAwayRaiseNoDoubt(t *testing.T) {
+	for _, gap := range []time.Duration{0, time.Second} {
+		w := newWorld(5, time.Millisecond)
+		for i, m := range w.machines {
+			last := w.last(m)
+			if m.cut = i >= 3; !m.cut {
+				last -= 7 * day
+			}
+			w.restart(m)
+			w.recall(m, last)
+		}
+		w.run(gap, beat)
+		w.machines[3].cut, w.machines[4].cut = false, false
+		w.run(time.Minute, beat)
+		w.expect(t, 0, 0, 5*time.Millisecond)
+	}
+}
+
+// A virtual machine that is paused may lose time on its steady clock too.
+func TestANodeWhoseSteadyClockStoodStillYieldsToItsPeers(t *testing.T) {
+	w := newWorld(5, time.Millisecond)
+	w.run(time.Minute, beat)
+	w.machines[1].belief.trusted -= time.Hour
+	w.run(time.Second, beat)
+	if w.machines[1].Read().Jump == 0 {
+		t.Fatal("it sees no jump")
+	}
+	w.run(2*time.Second, beat)
+	w.expect(t, 0, 0, 5*time.Millisecond)
 }
 
 func TestOnlyTheTimeThatTheClocksShowIsAccepted(t *testing.T) {
@@ -191,19 +259,6 @@ func TestOnlyTheTimeThatTheClocksShowIsAccepted(t *testing.T) {
 	}
 }
 
-func TestAJumpOfExactlyAnHourNeverAsksForTheOperator(t *testing.T) {
-	w := newWorld(5, time.Millisecond)
-	for i := range 10 {
-		w.skewAll(time.Hour + time.Duration(i%2*2-1)*20*time.Millisecond)
-		w.run(beat, beat)
-		for _, m := range w.machines {
-			if m.Read().NeedsOperator {
-				t.Fatalf("it does for a jump of %v", m.Read().Jump)
-			}
-		}
-	}
-}
-
 func TestSmallStepsAheadAddUpToAJump(t *testing.T) {
 	w := newWorld(5, time.Millisecond)
 	w.run(time.Hour, 500*time.Millisecond)
@@ -212,7 +267,7 @@ func TestSmallStepsAheadAddUpToAJump(t *testing.T) {
 		w.run(time.Second, beat)
 	}
 	w.run(3*time.Hour, 500*time.Millisecond)
-	w.expect(t, 0, 2*time.Hour, 2*time.Minute)
+	w.expect(t, 0, 2*time.Hour, 2*SmallestJump)
 }
 
 func TestATimeDaemonsOccasionalStepsAreNoJump(t *testing.T) {
@@ -225,20 +280,16 @@ func TestATimeDaemonsOccasionalStepsAreNoJump(t *testing.T) {
 	}
 }
 
-// A node that starts has a fresh allowance, and deletes by the clocks' time at once.
 func TestLifetimesCountFromTheClocksWhileTheTrustedTimeIsHeldBack(t *testing.T) {
-	w := newWorld(3, time.Millisecond)
+	w := newWorld(5, time.Millisecond)
 	w.run(time.Minute, beat)
 	const ahead = 69 * time.Second
 	for skew := 6 * time.Second; skew <= ahead; skew += 9 * time.Second {
 		w.skewAll(skew)
 		w.run(time.Second, beat)
 	}
-	w.expect(t, mostCreep, ahead, time.Second)
+	w.expect(t, 6*time.Second, ahead, time.Second)
 	w.skewAll(0)
 	w.run(time.Second, beat)
-	w.expect(t, 0, ahead, time.Second)
-	w.skewAll(ahead)
-	w.run(time.Hour, 500*time.Millisecond)
-	w.expect(t, ahead, ahead, 10*time.Millisecond)
+	w.expect(t, 0, 0, time.Second)
 }

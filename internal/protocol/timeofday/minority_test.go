@@ -24,13 +24,16 @@ func doubterOf(peers string) *voter {
 func (v *voter) after(outage, skew time.Duration) *voter {
 	next := newVoter(5, skew, "a1 b1 c1 d1 e1")
 	next.pass(v.elapsed + outage)
-	next.Recall(v.Read().Memo)
-	next.hear("b1 c1 d1 e1", skew)
+	next.Recall(v.Read().Last(v.now), next.now)
+	for range 24 {
+		next.pass(beat)
+		next.hear("b1 c1 d1 e1", skew)
+	}
 	return next
 }
 
 func TestAMinoritysJumpIsForgottenIfMostClocksAreShortOfIt(t *testing.T) {
-	doubterOf("b1 c1").after(90*time.Minute, 0).expectRight(t)
+	doubterOf("b1 c1").after(10*time.Minute, 0).expectRight(t)
 }
 
 func TestAMinoritysJumpIsKeptIfTheSilentClocksMayHaveMadeItToo(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 type Word struct {
 	TimeOfDay time.Duration // by the machine's own clock
 	Trusted   time.Duration // or 0, if the node trusts none
-	DoubtFor  time.Duration // how much longer it doubts a jump away from Trusted, at the least. With no Trusted: see Clock.objects
+	DoubtFor  time.Duration // above 0 while it doubts a jump away from Trusted. With no Trusted, it is an objection
 }
 
 // sample is a peer's newest Word, which was spoken some time between asked and heard.
@@ -86,19 +86,21 @@ func (p *peers) trusted(own offset, counts func(s sample, trusted offset) bool) 
 	return times[len(times)/2], true
 }
 
-func (p *peers) anyObjects() bool {
-	return slices.ContainsFunc(p.samples, func(s sample) bool { return s.Trusted == 0 && s.DoubtFor > 0 })
-}
-
-// doubtUntil returns when the last peer that holds to the given time will give it up.
-// It rounds that down, or two that tell each other would never get there.
-func (p *peers) doubtUntil(trusted offset) (until time.Duration) {
+func (p *peers) strongestObjection() (strongest objection) {
 	for _, s := range p.samples {
-		if low, _ := s.bounds(s.Trusted); s.DoubtFor > 0 && !far(low, trusted) {
-			until = max(until, s.asked+s.DoubtFor-2*s.DoubtFor/driftDivisor)
+		if s.Trusted == 0 {
+			strongest = max(strongest, s.DoubtFor)
 		}
 	}
-	return until
+	return strongest
+}
+
+// anyDoubts reports whether a peer holds to about that time, and has a doubt.
+func (p *peers) anyDoubts(trusted offset) bool {
+	return slices.ContainsFunc(p.samples, func(s sample) bool {
+		low, _ := s.bounds(s.Trusted)
+		return s.DoubtFor > 0 && !far(low, trusted)
+	})
 }
 
 // latest is for a node that trusts no time. It returns the latest clock that may be right,

@@ -11,7 +11,7 @@ const (
 	// A refused caller retries for about that long, whereas a deadline that is set too late stays so.
 	// Beyond it, selling nothing costs more.
 	SettleTime = 30 * time.Second
-	// tellAtLeast is how long a doubt with no end is said to last. The previous release heeds it for that long.
+	// tellAtLeast is how long a doubt is said to last. The previous release heeds it for that long.
 	tellAtLeast = time.Minute
 	// graceLeases give the others time to speak up, so that a mere restart raises no alarm.
 	graceLeases = 5
@@ -25,11 +25,9 @@ type Reading struct {
 	isTrusted   bool
 	hasSpread   bool // see belief.spread
 	handsOn     bool // a newcomer needs the trusted time, though it has a spread; see Clock.inheritSpread
-	objects     bool // see Clock.objects
+	objection   objection
 	trusted     offset
-	doubtUntil  time.Duration
-	endless     bool // no waiting ends the doubt
-	Memo        Memo
+	memory      memory
 	Status
 }
 
@@ -37,7 +35,7 @@ type Reading struct {
 type Status struct {
 	// Jump is how far most clocks are ahead of the trusted time, or behind it if negative. It is 0 unless that is in doubt.
 	Jump time.Duration
-	// NeedsOperator says that the doubt ends only if the clocks return, or by Accept.
+	// NeedsOperator says that a majority has made the jump. The doubt ends only if the clocks return, or by Accept.
 	NeedsOperator bool
 	// Unconfirmed says that the node has long had no time to trust, since it hears too few clocks, or they disagree.
 	Unconfirmed bool
@@ -46,9 +44,9 @@ type Status struct {
 }
 
 func (c *Clock) publish(v vote) {
-	r := &Reading{own: c.own, Memo: c.memo}
+	r := &Reading{own: c.own, memory: c.memory}
 	if b := c.belief; b == nil {
-		r.objects = c.objects()
+		r.objection = c.objection()
 		all := c.vote(true)
 		outvoted := all.near(c.own) >= all.majority() && c.now >= c.tie.heldUntil
 		var agreed bool
@@ -59,12 +57,10 @@ func (c *Clock) publish(v vote) {
 		}
 	} else {
 		r.isTrusted, r.hasSpread, r.trusted = true, b.spread > 0, b.trusted
-		r.latest, r.span = b.trusted+b.held, b.held // A peer with more of its allowance left goes by the clocks.
+		r.latest = b.trusted
 		r.Error = c.own - clamp(c.own, b.trusted, b.trusted+b.spread)
 		if j := b.jump; j != nil {
-			r.Jump, r.endless = j.to-b.trusted, b.needsOperator()
-			r.NeedsOperator = r.endless && j.byMajority
-			r.latest, r.doubtUntil = max(r.latest, j.to), j.until
+			r.Jump, r.NeedsOperator, r.latest = j.to-b.trusted, j.byMajority, max(r.latest, j.to)
 			r.span = r.latest - min(b.trusted, j.to)
 			if r.Jump < 0 {
 				r.bound = kv.Contested
@@ -111,18 +107,27 @@ func (r *Reading) Shown(now time.Duration) time.Time {
 	return time.Unix(0, int64(now+r.trusted+r.Jump))
 }
 
+// Last returns the time for the node's next process to Recall, counted from 1970, or 0 if it has never had one.
+func (r *Reading) Last(now time.Duration) time.Duration {
+	if !r.memory.has {
+		return 0
+	}
+	return now + r.memory.last
+}
+
 // Tell returns the answer to a peer's question.
 func (r *Reading) Tell(now time.Duration) Word {
 	w := Word{TimeOfDay: now + r.own}
 	if r.isTrusted && (!r.hasSpread || r.Jump != 0 || r.handsOn) { // A Word has no spread, so a peer would take the earliest time for the exact one.
 		w.Trusted = now + r.trusted
 	}
-	if r.endless {
+	switch {
+	case r.Jump != 0:
 		w.DoubtFor = tellAtLeast
-	} else if r.Jump != 0 {
-		w.DoubtFor = max(r.doubtUntil-now, 1) // A doubt outlasts its term while no majority carries the new time.
-	} else if r.objects || r.handsOn {
+	case r.handsOn:
 		w.DoubtFor = 1 // The previous release takes that for a doubt which is over.
+	default:
+		w.DoubtFor = r.objection
 	}
 	return w
 }

@@ -30,7 +30,7 @@ func TestRestartsLeaveNoNodeSureOfAWrongClock(t *testing.T) {
 					m := w.machines[random.IntN(4)]
 					m.cut = true
 					w.staysAroundTheTruth(t, time.Duration(random.IntN(4))*time.Second)
-					w.reboot(m, Memo{})
+					w.reboot(m, 0)
 					m.cut = false
 				}
 			})

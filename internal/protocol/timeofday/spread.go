@@ -49,7 +49,7 @@ func (c *Clock) respread(v vote) offset {
 // may be only the earliest, so any clock that is a few seconds later may be the right one.
 func (c *Clock) inheritSpread(v vote) {
 	b := c.belief
-	if b == nil || c.now >= b.heedsUntil || v.agreesWithin(c.lease) && !far(v.median(c.own), b.trusted) || c.peers.doubtUntil(b.trusted) == 0 {
+	if b == nil || c.now >= b.heedsUntil || v.agreesWithin(c.lease) && !far(v.median(c.own), b.trusted) || !c.peers.anyDoubts(b.trusted) {
 		return
 	}
 	for _, low := range v.lows {

@@ -77,11 +77,11 @@ func TestClocksAFewSecondsApartKeepAJumpThroughRestarts(t *testing.T) {
 		shift(2 * day)
 		w.neverEarly(t, 5*time.Second)
 		for _, m := range w.machines {
-			w.reboot(m, Memo{})
+			w.reboot(m, 0)
 			w.neverEarly(t, 20*time.Second)
 		}
 		for _, m := range w.machines {
-			w.reboot(m, m.Read().Memo)
+			w.reboot(m, w.last(m))
 		}
 		w.neverEarly(t, 20*time.Second)
 		shift(0)
@@ -93,18 +93,19 @@ func TestClocksAFewSecondsApartKeepAJumpThroughRestarts(t *testing.T) {
 func TestClocksAFewSecondsApartOutlastARollingRestart(t *testing.T) {
 	eachSmallSkew(t, func(t *testing.T, w *world, _ func(time.Duration)) {
 		for _, m := range w.machines {
-			w.reboot(m, Memo{})
+			w.reboot(m, 0)
 			w.neverEarly(t, 2*time.Second)
 			w.expectAround(t, 0)
 		}
 	})
 }
 
-func TestClocksAFewSecondsApartBelieveAShortJumpInTheEnd(t *testing.T) {
+func TestClocksAFewSecondsApartFollowAJumpThatTheOperatorAccepts(t *testing.T) {
 	eachSmallSkew(t, func(t *testing.T, w *world, shift func(time.Duration)) {
 		for _, to := range []time.Duration{time.Minute, 0} {
 			shift(to)
 			w.run(2*time.Minute, beat)
+			w.acceptAll(t, to)
 			w.expectAround(t, to)
 		}
 	})
@@ -123,9 +124,9 @@ func TestTheOperatorDecidesBetweenClocksAFewSecondsApart(t *testing.T) {
 }
 
 // reboot is restart for a machine that has a map.
-func (w *world) reboot(m *machine, memo Memo) {
+func (w *world) reboot(m *machine, last time.Duration) {
 	newest := m.voters.newest
 	w.restart(m)
 	m.Locate(m.name, newest)
-	m.Recall(memo)
+	w.recall(m, last)
 }

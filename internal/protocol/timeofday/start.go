@@ -1,8 +1,40 @@
 package timeofday
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A node that has just started cannot have seen a jump that came before it. It gets its first time from its peers, or else from a quorum.
+
+// memory is the last time that a node trusted as a member, run on by the steady clock. It lacks any outage since.
+type memory struct {
+	has  bool
+	last offset
+	// recalled is that of the node's last process, if hasRecalled.
+	hasRecalled bool
+	recalled    offset
+	// lateSince is when a quorum first showed a time that no outage explains, or 0.
+	lateSince time.Duration
+}
+
+func (m *memory) keep(trusted offset) { m.has, m.last, m.lateSince = true, trusted, 0 }
+
+// Recall takes what Reading.Last gave to the node's last process. It comes before any peer is heard.
+func (c *Clock) Recall(last, now time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.belief, c.memory = nil, memory{has: true, last: last - now, hasRecalled: true, recalled: last - now}
+	c.review()
+}
+
+// isOutage reports whether clocks may show that time after a short outage.
+func isOutage(last, shown offset) bool {
+	return shown >= last-SmallestJump && shown <= last+LongestOutage
+}
+
+// longestTie is how long a tie holds its winner off, at most.
+const longestTie = time.Hour
 
 // tie is a spell in which the node had no time, and half of the clocks were far from the other half.
 // The side that wins is held off for as long again, since it may be the wrong one, and just have gained a clock.
@@ -14,17 +46,21 @@ func (c *Clock) inherit(v vote) {
 	b := c.belief
 	// One peer's word is not enough to delete by: a majority must back the time, or it must come with a doubt.
 	isSafe := func(t offset) bool { return v.backs(t, c.own, c.lease) || far(v.heard().median(t), t) }
+	// A peer that doubts from a time which this node has seen pass has only been away for longer.
+	isCurrent := func(s sample, trusted offset) bool {
+		return s.DoubtFor == 0 || !c.memory.hasRecalled || trusted >= c.memory.recalled-SmallestJump
+	}
 	mayKnowBetter := func(s sample, trusted offset) bool {
-		return s.DoubtFor > 0 || b != nil && b.trusted-trusted > SmallestJump
+		return isCurrent(s, trusted) && (s.DoubtFor > 0 || b != nil && b.trusted-trusted > SmallestJump)
 	}
 	if b == nil || c.now < b.heedsUntil && b.jump == nil {
 		if t, ok := c.peers.trusted(c.own, mayKnowBetter); ok && (b == nil || far(t, b.trusted)) && isSafe(t) {
-			c.trust(t)
+			c.trust(t, v)
 		}
 	}
 	if c.belief == nil {
-		if t, ok := c.peers.trusted(c.own, func(sample, offset) bool { return true }); ok && isSafe(t) {
-			c.trust(t)
+		if t, ok := c.peers.trusted(c.own, isCurrent); ok && isSafe(t) {
+			c.trust(t, v)
 		}
 	}
 	c.inheritSpread(v)
@@ -48,7 +84,7 @@ func (c *Clock) begin(v vote) {
 		if c.tie == (tie{}) || c.now > c.tie.heldUntil+c.lease {
 			c.tie.since = c.now
 		}
-		c.tie.heldUntil = c.now + min(c.now-c.tie.since, LongestDoubt)
+		c.tie.heldUntil = c.now + min(c.now-c.tie.since, longestTie)
 	}
 	if c.waits() || !v.agreesWithin(max(c.lease, SmallestJump)) || !v.carries(shown, c.quorum) {
 		return
@@ -57,30 +93,40 @@ func (c *Clock) begin(v vote) {
 	if !v.agreesWithin(c.lease) {
 		shown, spread = c.earliest(v)
 	}
-	c.trust(shown - c.memo.left(c.now+shown))
+	if m := &c.memory; m.has && !isOutage(m.last, shown) {
+		// A peer that has stopped later may have a time to inherit.
+		if m.lateSince = cmp.Or(m.lateSince, c.now); c.now-m.lateSince < hearLeases*c.lease {
+			return
+		}
+		shown = m.last
+	}
+	c.trust(shown, v)
 	c.belief.spread = spread
 }
 
-// waits lets those with a memo go first, and the others inherit. The other way round, one node that has lost its memo would undo them all.
-func (c *Clock) waits() bool {
-	return c.now < c.tie.heldUntil || c.memo == (Memo{}) && c.peers.anyObjects()
-}
+// An objection is why a node with no time may know better than a quorum. A Word has it in place of a doubt.
+type objection = time.Duration
 
-// objects reports whether a node with no time knows that a quorum's may be wrong.
-func (c *Clock) objects() bool { return c.memo != Memo{} || c.now < c.tie.heldUntil }
+const (
+	remembers objection = 1 + iota
+	sawTie
+)
 
-// left returns how much of the jump may be left in clocks that show the given time. Those that are
-// nearer to the time that was trusted than to the one that they jumped to count as set right.
-func (m Memo) left(timeOfDay time.Duration) time.Duration {
-	if m.ByMinority && timeOfDay < m.Shown-SmallestJump {
-		return 0 // Had most clocks made the jump, they would be past that time.
-	}
-	if left := min(m.Jump, timeOfDay-(m.Shown-m.Jump)); left > m.Jump/2 {
-		return left
+func (c *Clock) objection() objection {
+	if c.now < c.tie.heldUntil {
+		return sawTie
+	} else if c.memory.has {
+		return remembers
 	}
 	return 0
 }
 
-func (c *Clock) trust(t offset) {
-	c.belief, c.tie = &belief{trusted: t, since: c.now, heedsUntil: c.now + heedLeases*c.lease}, tie{}
+// waits lets those that remember a time go first, and the others inherit. The other way round, one empty disk would undo all memory.
+func (c *Clock) waits() bool {
+	return c.objection() == sawTie || c.peers.strongestObjection() > c.objection()
+}
+
+func (c *Clock) trust(t offset, v vote) {
+	c.belief = &belief{trusted: t, heedsUntil: c.now + heedLeases*c.lease, mayLag: !isOutage(t, v.heard().median(t))}
+	c.tie = tie{}
 }

@@ -19,17 +19,17 @@ func (w *world) neverEarly(t *testing.T, d time.Duration) {
 	}
 }
 
-// restartAll keeps the memos of all but the first so many machines.
+// restartAll keeps the stored times of all but the first so many machines.
 func (w *world) restartAll(forgetful int) {
 	for i, m := range w.machines {
-		memo := m.Read().Memo
+		last := w.last(m)
 		if w.restart(m); i >= forgetful {
-			m.Recall(memo)
+			w.recall(m, last)
 		}
 	}
 }
 
-func TestALongJumpAheadOutlastsLostMemos(t *testing.T) {
+func TestALongJumpAheadOutlastsLostDisks(t *testing.T) {
 	for forgetful := 1; forgetful <= 2; forgetful++ {
 		w := newWorld(5, time.Millisecond)
 		w.skewAll(day)
@@ -50,17 +50,17 @@ func TestALongJumpAheadOutlastsARestartThatUndoesLittleOfIt(t *testing.T) {
 	w.expect(t, 0, day-time.Hour, time.Second)
 }
 
-func TestAMemoThatMissedTheOperatorGivesWay(t *testing.T) {
+func TestANodeThatMissedTheOperatorGivesWay(t *testing.T) {
 	w := newWorld(5, time.Millisecond)
 	w.skewAll(day)
 	w.run(time.Minute, beat)
 	away := w.machines[0]
-	memo := away.Read().Memo
+	last := w.last(away)
 	for _, m := range w.machines[1:] {
 		m.Accept(epoch + w.now + day)
 	}
 	w.restart(away)
-	away.Recall(memo)
+	w.recall(away, last)
 	w.run(time.Second, beat)
 	w.expect(t, day, day, time.Millisecond)
 }

@@ -46,7 +46,7 @@ func TestANewcomerInheritsASpreadWhileHalfTheClocksAreFarOff(t *testing.T) {
 					w.neverEarly(t, 2*time.Second)
 					m.cut = false
 					for range 2 { // Its peers are in doubt only the first time.
-						w.reboot(m, Memo{})
+						w.reboot(m, 0)
 						w.neverEarly(t, 40*time.Second)
 						w.expectAround(t, 0)
 					}

@@ -98,6 +98,16 @@ func (v vote) backs(t, own offset, within time.Duration) bool {
 	return inFavour >= v.majority()
 }
 
+// sureOf counts the other machines whose nodes trust the time, to within so much, and have no doubt.
+func (v vote) sureOf(t offset, within time.Duration) (machines int) {
+	for _, s := range v.others {
+		if low, high := s.bounds(s.Trusted); s.Trusted != 0 && s.DoubtFor == 0 && low-within <= t && t <= high+within {
+			machines++
+		}
+	}
+	return machines
+}
+
 // near counts the clocks that show about that time.
 func (v vote) near(t offset) (clocks int) {
 	for _, low := range v.lows {

@@ -17,6 +17,7 @@ const (
 	sendPiece
 	unconfirmed // Its reply is made, and counts only if the lease still holds.
 	awaitRepair // It has met damage, which the node is mending.
+	awaitExpiry // It has met a deadline that has passed, and the head has yet to delete the key (E3).
 	awaitLease  // The lease turned out to be gone (R1).
 	torn        // It failed after a piece had been sent.
 	answered    // Its reply, or the last piece of that, is ready.
@@ -76,6 +77,8 @@ func (c *call) stepAfter(reply []byte, damage error, missed bool) step {
 		return readLarge
 	case missed:
 		return readDisk
+	case c.request.Overdue():
+		return awaitExpiry
 	}
 	return unconfirmed
 }
@@ -117,6 +120,8 @@ func (p *Pipeline) runRead(c *call) bool {
 		p.awaitLease(c)
 	case awaitRepair:
 		p.awaitRepair(c)
+	case awaitExpiry:
+		p.awaitExpiry(c)
 	case torn:
 		p.refuse(c, errTorn)
 	case sendPiece:
@@ -172,6 +177,16 @@ func (p *Pipeline) awaitRepair(c *call) {
 	c.lane.noteTrouble(p.now)
 	if p.now+retryPause >= p.deadline(c) {
 		p.refuse(c, chain.ErrDamaged)
+		return
+	}
+	c.claim.Release()
+	c.step, c.room, c.lane.pauseUntil = readDisk, resp.Small, p.now+retryPause
+}
+
+// awaitExpiry has a read try again after a pause, in which the entry that deletes its key may have come.
+func (p *Pipeline) awaitExpiry(c *call) {
+	if p.now >= c.arrived+p.node.Timing().Patience() {
+		p.refuse(c, command.ErrOverdue)
 		return
 	}
 	c.claim.Release()

@@ -90,6 +90,8 @@ func (s *stream) pieces(yield func(struct{}) bool) {
 		return ok && yield(struct{}{})
 	}
 	switch end := s.request.Read(state, s.replica, s.protocol, first); {
+	case !begun && s.request.Overdue():
+		s.last = piece{step: awaitExpiry}
 	case trusted() && !s.request.Torn():
 		s.last = piece{end, answered}
 	case begun:
