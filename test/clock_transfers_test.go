@@ -65,6 +65,6 @@ func TestADoubtHoldsUpNoPlainTransfer(t *testing.T) {
 	}
 	expect("1000", "GET", home+"coins")
 	expect("10", "GET", away+"friend")
-	expect("1", "GET", away+"pass")
+	expect("UNAVAILABLE a deadline may have passed,", "GET", away+"pass") // A key that had been deleted would be nil.
 	await(t, c, "the doubt is still there", func(s *control.Status) bool { return strings.Contains(fmt.Sprint(s.Problems), "so 3 nodes") })
 }

@@ -24,6 +24,7 @@ func (m *memory) keep(trusted offset) { m.has, m.last, m.lateSince = true, trust
 func (c *Clock) Recall(last, now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.now = max(c.now, now)
 	c.belief, c.memory = nil, memory{has: true, last: last - now, hasRecalled: true, recalled: last - now}
 	c.review()
 }
