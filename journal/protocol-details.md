@@ -147,11 +147,12 @@ If the addresses are new, those that `picket manager replace` gave until then ar
 - *Votes.* Every answer to an ask (L1) carries the giver's time of day, the time that it trusts, and its doubt. A node keeps each peer's newest for a lease, as a range as wide as the round trip.
   Only the newest of each machine counts. The *voters* are the machines of the views that name the node in its map, and any others that answer, and at least `replicas` if the cluster has so many.
 - *Trust.* The trusted time follows the median of those clocks and the node's own, and is exactly its own if the ranges allow. A silent voter may show any time. Where the median is open, as with two against two, the trusted time stays within it. With no peer it follows the node's own clock by at most 1/64 of the time that passes.
-- *Jumps.* If the median of the clocks that answer is over 10 s from the trusted time, the interval spans both. The new time is believed once a *quorum* shows it, and the shortest of these has passed: the jump, an hour, and the age of the trusted time. That wait is at least two leases, and no shorter than a peer's.
-  A quorum is a majority of the voters, among three nodes at least (or `replicas`). A clock whose own node is sure of another time does not count toward it. A jump ahead of over an hour and 10 s is believed only on the operator's word.
-  Such a jump is kept on disk. A node that next finds a quorum nearer to the new time than to the old trusts that quorum's time less the jump, or the old time if that is later.
+- *Jumps.* If the median of the clocks that answer is over 10 s behind the trusted time, or would take it over 10 s ahead of what drift allows, the interval spans both. That ends when the clocks return, on the operator's word, or once most other voters have been sure of the new time for two leases.
+  A *quorum* is a majority of the voters, among three nodes at least (or `replicas`). A clock whose own node is sure of another time does not count toward it.
+- *Starts.* A node stores its trusted time each minute. If a quorum shows a time over 15 minutes after that, or over 10 s before it, the node waits two leases for a peer's time, and then trusts the stored one. That doubt also ends if the clocks come to within those bounds.
+  A node takes no doubt from a peer whose trusted time is before the one that it has stored itself.
 - *Newcomers.* A node that is a member of no chain keeps no trusted time. One that has none takes its peers', if a majority of the voters shows or trusts that to within a lease, or if it would doubt it at once. Or else it takes that of a quorum which pins the median down to a lease. Until it has heard all members for ten leases, it still prefers that of a peer in doubt, or an earlier one.
-  It takes no quorum's time while a peer that has none *objects*, unless it has a jump on disk itself. A node objects if it has, or after a tie of half the clocks against half. A tie holds it off for as long again, up to an hour, unless all clocks come to agree.
+  It takes no quorum's time while a peer that has none *objects* more strongly. A node objects if it has a stored time, and more strongly after a tie of half the clocks against half. A tie holds it off for as long again, up to an hour, unless all clocks come to agree.
   With none, its interval has no start, and ends at the latest clock that it hears, or nowhere if it hears none. In a view of one or two, asks carry the time of day too, so that learners are heard.
 
 ## T3

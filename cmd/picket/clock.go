@@ -10,7 +10,7 @@ import (
 )
 
 type clockCommands struct {
-	Accept clockAcceptCommand `cmd:"" help:"Say that the nodes' clocks are right, though they have jumped. What that makes due is deleted."`
+	Accept clockAcceptCommand `cmd:"" help:"Say that the nodes' clocks are right, though they have jumped or the cluster was long stopped. What that makes due is deleted."`
 }
 
 type clockAcceptCommand struct {

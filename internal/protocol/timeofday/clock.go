@@ -174,7 +174,7 @@ func (c *Clock) Accept(timeOfDay time.Duration) bool {
 	if b == nil || b.jump != nil {
 		c.belief = new(belief)
 	}
-	c.belief.trusted, c.belief.spread, c.belief.lead = shown, 0, 0
+	c.belief.trusted, c.belief.spread, c.belief.lead, c.belief.mayLag = shown, 0, 0, false
 	c.memory.keep(shown)
 	c.belief.heedsUntil = 0 // Peers that the operator has not reached yet still tell of the doubt.
 	c.review()
@@ -234,8 +234,12 @@ func (c *Clock) follow(v vote) {
 	if !far(shown, b.trusted) && b.spread > 0 {
 		shown = c.respread(v)
 	}
+	if b.mayLag && isOutage(b.trusted, shown) && v.carries(shown, c.quorum) {
+		c.adopt(shown, v)
+		return
+	}
 	if lead := b.lead + shown - b.trusted; lead.Abs() <= SmallestJump {
-		b.trusted, b.lead, b.jump, b.mayLag = shown, max(lead, 0), nil, false
+		b.trusted, b.lead, b.jump = shown, max(lead, 0), nil
 		return
 	}
 	if b.jump == nil || far(shown, b.jump.to) {
@@ -243,15 +247,25 @@ func (c *Clock) follow(v vote) {
 	}
 	b.jump.to = shown
 	b.jump.byMajority = b.jump.byMajority || v.near(shown) >= v.majority()
-	if b.spread == 0 && v.agreesWithin(SmallestJump) && !v.agreesWithin(c.lease) {
-		_, b.spread = c.earliest(v) // After a jump, nothing tells which of these clocks were the right ones.
+	c.noteSpread(v)
+	if c.yieldsToPeers(v) {
+		c.adopt(shown, v)
 	}
-	isMended := b.mayLag && isOutage(b.trusted, shown) && v.carries(shown, c.quorum)
-	if isMended || c.yieldsToPeers(v) {
-		c.belief = &belief{trusted: shown, spread: b.spread}
-		if b.spread > 0 {
-			c.belief.trusted = c.respread(v)
-		}
+}
+
+// noteSpread is for a time other than the trusted one. Nothing then tells which of the clocks were the right ones.
+func (c *Clock) noteSpread(v vote) {
+	if b := c.belief; b.spread == 0 && v.agreesWithin(SmallestJump) && !v.agreesWithin(c.lease) {
+		_, b.spread = c.earliest(v)
+	}
+}
+
+// adopt ends a doubt in favour of the clocks.
+func (c *Clock) adopt(shown offset, v vote) {
+	c.noteSpread(v)
+	c.belief = &belief{trusted: shown, spread: c.belief.spread}
+	if c.belief.spread > 0 {
+		c.belief.trusted = c.respread(v)
 	}
 }
 
