@@ -32,6 +32,7 @@ func (w *world) keepingTime() {
 
 	w.jumpAhead()
 	oneOf(w, w.jumpBack, w.creepAhead, w.startAhead)()
+	w.strayAlone()
 	w.calm()
 }
 
@@ -149,6 +150,21 @@ func (w *world) startAhead() {
 	w.shiftClocks(0)
 	w.run(w.leases(5))
 	w.runSure(w.leases(1))
+}
+
+// strayAlone cuts a member off, and then has its clock jump ahead. With nobody to ask, it must keep to its time.
+func (w *world) strayAlone() {
+	n := w.byName[oneOf(w, w.manager.state.Chains[0].View.Members...).Node]
+	others := slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return other == n })
+	w.cutBothWays([]*node{n}, others, w.leases(2))
+	w.run(w.leases(1.3))
+	w.setClocks([]*node{n}, year)
+	w.run(w.leases(0.4))
+	if at, doubt := n.day.Read().At(n.time()); (at - doubt.Span).Time().After(epoch.Add(w.now + longTerm)) {
+		w.fail(OnTime, "%v would delete by its own clock", n)
+	}
+	w.setClocks([]*node{n}, 0)
+	w.run(w.leases(1))
 }
 
 // storeTime is as slow as a real node to store a later time.
