@@ -1,5 +1,7 @@
 # Ordering feeds whose hand-overs are gone
 
+[Resolving `OLDEST` once](feed-start.md) has replaced this design.
+
 **The problem.** A reader was held only by the entry with which slots came to a chain, which names a number in the source's log.
 Ageing takes that entry, and a wallet's changes then [came backwards](bugs/callers_item7_feed_oldest_out_of_order.md). A restore
 takes the entry or the number, and a reader then [waited for good](bugs/design_feed_stalls_after_restore.md).

@@ -102,7 +102,6 @@ A node that starts, or has been in no chain, takes its time from those that it s
 - A node that has heard no other clock refuses lifetimes, and any write that could see a deadline. So a sole survivor that has restarted sells no rental until a second node runs, or you accept its time.
   If the second is only a learner, a deadline can be early by the time that its message took.
 
-A jump that waits for you is also kept in each node's `clock-jump.json`, from about a second after it is seen. So it outlasts a restart of the whole cluster, even if two nodes in five have lost the file.
-Clocks that have been set back by over half of the jump meanwhile count as right.
+No jump is believed by waiting any more, and a start is checked against a stored time: see [who moves the time](operator-moves-time.md).
 
 The [simulator](../docs/simulator.md) checks the bound with one wrong clock and with all jumping together, and `picket-lab drill clock` on real processes.

@@ -10,5 +10,5 @@ Scripts: `audit_new_reader_falls_off_after_split`. **Fixed.**
   So an `OUT` that is a chain's last hand-over now names its last slot, and a chain that begins above that does not wait for it.
   That still failed for a related chain that had split twice within the retention, since its first `OUT` said nothing of the next.
   Now every `OUT` names its last slot and the cursor past it, and a reader that has no use for those slots searches on from there. An `IN` of an earlier epoch still holds the page, since such slots may have left again.
-- **Test.** `TestABacklogOfLowerSlotsHoldsNoPage` in `client`.
+- **Since.** The holds are gone, and their test with them: [`OLDEST` is resolved once](../feed-start.md), before the first page. `TestFollowAgainstAModel` in `client` covers that.
 - **Cost.** One more part in a reply to `NEXTMOVE`, and one more search for each hand-over that a reader passes over.

@@ -1,6 +1,6 @@
 # A chain with a silent member expires nothing while the managers have no majority
 
-Scripts: `audit_no_expiry_in_outage`. **Partly fixed.**
+Scripts: `audit_no_expiry_in_outage`. **Fixed.**
 
 - **Found by** a tester's record of clients. `07516e4a` has it too.
 - **How it showed.** Two managers died, and then a node. `GET` showed each rental past its end, with a TTL of 0, for the whole outage.
@@ -12,6 +12,5 @@ Scripts: `audit_no_expiry_in_outage`. **Partly fixed.**
 - **Left.** If only one link is cut, the members at its ends know, and the others go on showing the key. The script now stages that, and 3 of 5 showed it.
   They would have to be told, by a new message, since a chain at rest sends none of its own. That was not built.
   `SCAN`, `DBSIZE`, `TAGSCAN` and `TAGEXPORT` name no key, and still include such keys.
-- **Test.** `TestAnOutageShowsNoKeyPastItsDeadline` in `test`, `TestAReadIsRefusedOnlyIfItWouldShowWhatAnOutageHasKept`, the story `internal/protocol/chain/testdata/expiry`, and the simulator's check `NotStranded` with its mutant.
-- **Cost.** A key whose expiry is due now counts as dirty for promise 4. One due field refuses reads of its whole hash, such as `HGETALL`, but not of other fields by name.
-  Every read loads one more atomic. In an outage, and after it until the replica next has work, a read also takes the time and one lookup for each key. Not timed.
+- **Last fix.** [An overdue key is dirty](../operator-moves-time.md#an-overdue-key-was-shown) on every member, outage or not, for scans and counts too.
+- **Test.** `TestNoReadScanOrCountShowsAnOverdueKey` and `TestAnOutageShowsNoKeyPastItsDeadline` in `test`, `TestAReadIsRefusedOnlyIfItWouldShowWhatMayBeOverdue`, and the simulator's check `NotOverdue` with its mutants.

@@ -12,6 +12,6 @@ Scripts: `brook_down_chain_holds_all_feeds`. **Fixed.**
   And a page no longer waits for a chain from which no slot can have come. A chain keeps its first slot for life, so the map alone tells (`UnrelatedTo`),
   once it has heard of the chain's last hand-over. `NEXTMOVE` passes that on.
   A page still waits for the lower chains that were split from the same first chain, and for a merged chain that still has a feed. While one is down, nobody can say that its feed has no older change.
-- **Test.** `TestAHeldOldestCursorFallsOff` and `TestAnUnrelatedChainThatIsDownHoldsNoPage` in `client`, and `TestNoSlotHasComeFromAnUnrelatedChain` in `internal/model/view`.
+- **Since.** [`OLDEST` is resolved once](../feed-start.md), before the first page. The silent skip stays fixed (`TestOldestCursorsOutlastTheirEntriesButNotAnArrival`). The wait is back, as that design's cost: a new reader needs an answer from every chain.
 - **Cost.** After a split or merge, a new reader whose page waits for another chain's backlog can also get `FELLOFF`, with no chain down.
 - **Runs.** Broken 2 of 2. The control held, and so did `07516e4a`, once each.

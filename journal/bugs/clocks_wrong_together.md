@@ -1,6 +1,6 @@
 # Clocks that jumped together deleted rentals for good
 
-Script: `clocks_wrong_together`. **Fixed for a running cluster. The rest is an assumption.**
+Script: `clocks_wrong_together`. **Fixed.**
 
 - **Found by** the project's own documents.
 - **How it showed.** All members' clocks were stepped two days ahead for a few seconds. Every deadline of those two days was gone.
@@ -24,9 +24,7 @@ Script: `clocks_wrong_together`. **Fixed for a running cluster. The rest is an a
 - **Third fix.** Steps of under 10 s were followed however fast they came, so 8 s each second took the time two hours ahead with no doubt.
   Such steps now have an allowance of a minute, which comes back at 1/64 of the time that passes. The rest add up to a jump.
   That alone failed its test: a jump kept the wait of its first size, 16 s, and was then believed at whatever size it had grown to. The wait now grows with it.
-- **Left.** A start with wrong clocks, as shown above. A jump of under an hour is still believed after its wait, and so, piece by piece, is a creep of under a second each second,
-  or one that outlasts the time for which the old clock had held. Asking the operator for each of those would close that. It was not built, since every correction of over 10 s by a time daemon
-  would then stop expiry until somebody acts.
-- **Test.** `TestSmallStepsAheadAddUpToAJump` and `TestATimeDaemonsOccasionalStepsAreNoJump` in `internal/protocol/timeofday`. The stories with `jump` or `skew` in `internal/protocol/chain/testdata/expiry`, and `TestALongJumpAheadWaitsForTheOperator` in `test`. `test/known/clocks_wrong_together.py` shows what is left.
 - **Cost.** After a jump that was right, expiry is late by as much, and writes to keys that are due get TRYAGAIN meanwhile. An answer to an ask has two more fields, which earlier releases ignore.
   A daemon that slews ahead by over a minute at its top rate makes expiry [up to 10 s late](mirror_creep_ends_lock_early.md), with short doubts.
+- **Last fix.** [Only the operator moves time ahead](../operator-moves-time.md). A start can still be up to 15 minutes early.
+- **Test.** `TestClocksThatGoWrongInAnOutageDeleteNothing` and `TestALongJumpAheadWaitsForTheOperator` in `test`, `TestNoJumpIsBelievedByWaiting` and `TestOnlyAShortOutageNeedsNoOperator` in `internal/protocol/timeofday`, and the simulator with its mutants of E1.

@@ -7,6 +7,6 @@ Script: `coral_slow_reader_hangs_in_place_of_felloff`. **Fixed.** A fix had caus
 - **Cause.** A held page takes an error in another chain's search for "not yet", since that chain's reader will report it. But that reader was held too, and a held reader read nothing.
 - **Fix.** A held reader looks whether its own page is still in the feed: after 1 s, and then ever more seldom, down to twice a minute. It would have got the same `FELLOFF` once its wait had ended.
   To end on the search's error instead would also end readers that start at `OLDEST` and have lost nothing.
-- **Test.** `TestAHeldPageFallsOffThoughItsWaitNeverEnds`, seen to fail without the fix. The script holds, with and without `--control`.
+- **Since.** The holds are gone, and their test with them: [`OLDEST` is resolved once](../feed-start.md), before the first page. `TestFollowAgainstAModel` in `client` covers that.
 - **Cost.** Those reads, of one entry each. The fix's tester had a reader take 45 to 57 s in place of 38, after 200 splits with entries of 3 MB; `07516e4a`'s took 93.
   To look only after a search has failed would spare that, and is untried.

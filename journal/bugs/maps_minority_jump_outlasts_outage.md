@@ -1,6 +1,6 @@
 # A minority's jump is kept on disk, and makes an outage look like a jump
 
-Scripts: `maps_minority_jump_outlasts_outage`. **Partly fixed.**
+Scripts: `maps_minority_jump_outlasts_outage`. **Fixed.**
 
 - **Found by** a new tester of the mends to [the clocks' vote](../clock-votes.md).
 - **Promise.** Up to half of the clocks are outvoted, and a restart needs no operator, however long the cluster was down (docs/expiry.md, Wrong clocks).
@@ -12,5 +12,5 @@ Scripts: `maps_minority_jump_outlasts_outage`. **Partly fixed.**
   That covers an outage shorter than the jump. And while a minority's doubt lasts, `picket clock accept` now takes the old time, which it had refused, and that ends the memo too.
 - **What is left.** After a longer outage the nodes still wait for the operator. Disks and clocks are then just as if all five had jumped, two of them while off, and the outage had been short.
   Writing no memo, the obvious fix, would delete live rentals in that case. Keeping data comes first, so the script stays, with an outage of three hours and rentals of two.
-- **Test.** `TestAMinoritysJumpIsForgottenIfMostClocksAreShortOfIt` and `TestTheOperatorOverrulesOnlyAMinoritysJump` in `internal/protocol/timeofday`.
-- **Cost.** One more field in `clock-jump.json`. The earlier release ignores it, and waits as it did.
+- **Last fix.** No jump is kept on disk any more. The script's outage of three hours still waits for the operator, as [any of over 15 minutes](../operator-moves-time.md) now does, and shows no rental meanwhile.
+- **Test.** `TestAMinoritysJumpIsForgottenIfMostClocksAreShortOfIt` and `TestOnlyAShortOutageNeedsNoOperator` in `internal/protocol/timeofday`.

@@ -8,5 +8,5 @@ Scripts: `tide_new_reader_falls_off_after_shrinking`. **Fixed.**
   Also, a search stopped short of a chain's last acquire. So a merge's target took that epoch for its first page's, and waited for its source's whole feed.
 - **Fix.** A page passes over each acquire, and each release whose target has the acquire still ahead ([why that is safe](../feed-order.md)). What is left to wait for lies at the start of the feeds.
   The start of a last copy now stands for its acquire, as a last freeze does for its release.
-- **Test.** `TestRecentMovesHoldNoFirstPage` in `client`. `TestFollowAgainstAModel` checks the order, and was also run with 1,500 seeds.
+- **Since.** The holds are gone, and their test with them: [`OLDEST` is resolved once](../feed-start.md), before the first page. `TestFollowAgainstAModel` in `client` covers that.
 - **Cost.** A new reader searches the feeds to their last hand-overs, and no longer only to the first. The fifth part of a reply to `NEXTMOVE` names the other chain, and comes with `IN` too.

@@ -1,6 +1,6 @@
 # While a split ages out of the feed, a new reader can die with FELLOFF
 
-Scripts: `tide_new_reader_falls_off_while_growing`. **Partly fixed.** What is left, `07516e4a` has too.
+Scripts: `tide_new_reader_falls_off_while_growing`. **Fixed.** What is left, `07516e4a` has too.
 
 - **Found by** a tester of 9cf29fe5. 1039a87f made it likelier.
 - **How it showed.** With a retention of 20 s and a split every few seconds, 55 of 722 runs of `picket feed --once` ended with `FELLOFF`. On `07516e4a` 2 of 565 did.
@@ -21,7 +21,6 @@ Scripts: `tide_new_reader_falls_off_while_growing`. **Partly fixed.** What is le
   - Waking a held page as soon as the awaited chain's reader moves, in place of polling: 11 of 799 died, and 4 of 742 without it on the same clusters. The polls were not the cause.
   - Keeping the files for the lingering too: 2 of 2,004 died, but `TestFilesGoAfterTheRetentionWhateverTheirDates` rightly failed.
   - Not pinning after a short wait was not tried, since it would turn the error into a silent skip.
-- **Left to try.** Let a release linger for a reader that says it has fixed every chain's start before it searches any.
-- **Test.** `TestAReaderAtTheStartOutlastsAnExpiryUnlessSlotsLeave` and `TestALingeringBlockOutlastsItsFile` in `internal/store/feed`.
-  `test/known/tide_new_reader_falls_off_while_growing.py` is still expected to fail now and then.
 - **Cost.** Applying an entry looks once more at its first key. A cursor reaches an entry, an erased player's too, for up to 2 s longer, which is within the feed's ten minutes.
+- **Last fix.** [`OLDEST` is resolved once](../feed-start.md), before the first page. So a release may linger too, and a chain that has given nothing may start later. The script then held. A reader that is slower than the lingering still falls off.
+- **Test.** `TestAReaderAtTheStartOutlastsAnExpiry` and `TestALingeringBlockOutlastsItsFile` in `internal/store/feed`, and `TestOldestCursorsOutlastTheirEntriesButNotAnArrival` in `client`.

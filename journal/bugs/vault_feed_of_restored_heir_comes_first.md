@@ -8,4 +8,4 @@ Scripts: `vault_feed_of_restored_heir_comes_first`. **Fixed.**
 - **Fix.** If the chain's last move brought all its slots, the restore begins with a note of that hand-over, which the feed treats as the move's own step. Otherwise the tenure no longer names the source, and a chain that a split made refuses `OLDEST` and `FIRST` with `BADCURSOR`. `NEWEST` works. To wait for every other chain was weighed, but two restored chains would then wait for each other.
 - **Test.** `TestARestoredHeirsFeedWaitsForItsSource` and `TestARestoredHeirThatForgotItsSourceRefusesReadersFromTheStart` in `internal/tools/backup`.
 - **Cost.** That refusal, and one more entry in a restore. A node of `07516e4a` ignores the note.
-- **The rest.** That left a chain that is gathered from others' files, one of `picket init` that had gained slots in a merge, and a source that is restored too. `Follow` now [orders those by epochs](../feed-order.md). The tests are `TestARestoredChainsFeedWaitsForAChainThatItHadMerged` in `internal/tools/backup`, and `TestFollowAgainstAModel` in `client`. A chain that `07516e4a` gathered has no record of its epoch until its next move is settled.
+- **The rest.** That left a chain that is gathered from others' files, one of `picket init` that had gained slots in a merge, and a source that is restored too. `Follow` now [orders those by epochs](../feed-order.md). The tests are `TestARestoredChainsFeedFollowsNoOlderChangeOfAChainThatItHadMerged` in `internal/tools/backup`, and `TestFollowAgainstAModel` in `client`. A chain that `07516e4a` gathered has no record of its epoch until its next move is settled.

@@ -3,7 +3,6 @@ package backup_test
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/tallow-arcade/picket/client"
@@ -12,22 +11,21 @@ import (
 )
 
 //ci:long
-func TestARestoredChainsFeedWaitsForAChainThatItHadMerged(t *testing.T) {
+func TestARestoredChainsFeedFollowsNoOlderChangeOfAChainThatItHadMerged(t *testing.T) {
 	ctx, dir, s := clustertest.Context(t), t.TempDir(), start(t, unreplicated(4, 4))
-	for range 40 { // The feed of chain 1 takes many pages.
-		s.commit(client.NewTxn().Set("{c}save", strings.Repeat("x", 200_000)))
-	}
+	saved, err := s.store.Cursors(ctx, client.Newest)
+	must(t, err)
 	s.commit(client.NewTxn().Set("{c}coins", "1000"))
 	s.reshape(2, func() {})
 	s.awaitApart()
 	s.commit(client.NewTxn().Set("{c}coins", "100"))
-	_, err := backup.Take(ctx, s.options(), dir)
+	_, err = backup.Take(ctx, s.options(), dir)
 	must(t, err)
 	s.lose(0)
 	_, err = backup.RestoreChain(ctx, s.options(), dir, 0, nil)
 	must(t, err)
 	var heard []string
-	both := errors.New("both have come")
+	all, ended := errors.New("all has come"), map[int]bool{}
 	err = s.store.Follow(ctx, slices.Repeat([]client.Cursor{client.Oldest}, 4), func(page client.Page) error {
 		for _, entry := range page.Entries {
 			for _, change := range entry.Changes {
@@ -36,12 +34,20 @@ func TestARestoredChainsFeedWaitsForAChainThatItHadMerged(t *testing.T) {
 				}
 			}
 		}
-		if len(heard) >= 2 {
-			return both
+		if page.Behind == 0 {
+			ended[page.Chain] = true
+		}
+		if len(ended) == 4 {
+			return all
 		}
 		return nil
 	})
-	if !errors.Is(err, both) || !slices.Equal(heard, []string{"1000", "100"}) {
+	if !errors.Is(err, all) || !slices.Equal(heard, []string{"100"}) {
 		t.Errorf("the feed gives %v, and ends with: %v", heard, err)
+	}
+
+	saved[0] = client.Oldest
+	if err := s.store.Follow(ctx, saved, func(client.Page) error { return all }); !errors.Is(err, client.ErrFellOff) {
+		t.Errorf("beside a cursor from before the merge: %v", err)
 	}
 }

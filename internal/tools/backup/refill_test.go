@@ -78,6 +78,8 @@ func TestARestoredHeirsFeedWaitsForItsSource(t *testing.T) {
 	config := withChains(1)
 	config.Nodes = 6
 	dir, s := t.TempDir(), start(t, config)
+	saved, err := s.store.Cursors(clustertest.Context(t), client.Newest)
+	must(t, err)
 	for range 40 { // The source's feed takes many pages.
 		s.commit(client.NewTxn().Set("{b}save", strings.Repeat("x", 200_000)))
 	}
@@ -89,11 +91,11 @@ func TestARestoredHeirsFeedWaitsForItsSource(t *testing.T) {
 	a.await(0)
 	a.stop()
 	s.lose(1)
-	_, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, 1, nil)
+	_, err = backup.RestoreChain(clustertest.Context(t), s.options(), dir, 1, nil)
 	must(t, err)
 	var heard []string
 	both := errors.New("both have come")
-	err = s.store.Follow(clustertest.Context(t), []client.Cursor{client.Oldest, client.Oldest}, func(page client.Page) error {
+	err = s.store.Follow(clustertest.Context(t), saved, func(page client.Page) error {
 		for _, entry := range page.Entries {
 			for _, change := range entry.Changes {
 				if change.Command == "SET" && change.Key == "{a}coins" {
