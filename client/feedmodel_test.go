@@ -234,7 +234,7 @@ func followModel(t *testing.T, seed uint64) {
 	m := &feedModel{Rand: rand.New(rand.NewPCG(seed, 0)), keyOf: []int{-1}, lastRelease: seed%5 == 4}
 	m.addChain(0, 0, 1, 2, 3)
 	m.addChain(1, 4, 5, 6, 7)
-	whole := seed%7 == 0 && !m.lastRelease // No entry is lost, so the reader must get every write.
+	whole := seed%7 == 0 // No entry is lost, so the reader must get every write.
 	for range 4 + m.IntN(20) {
 		m.change(!whole)
 	}

@@ -150,20 +150,16 @@ func (c *Client) search(ctx context.Context, chain int, s *start) (err error) {
 // fitTogether moves each start past the departures whose arrivals the reader will not get. That may pass arrivals too,
 // so it goes on until nothing moves. It then keeps each start from sliding past an arrival that the reader needs.
 func fitTogether(starts []start) error {
-	isMissed := func(out handOver) bool {
-		return out.other == unknownChain || out.other < len(starts) && starts[out.other].isBehind(out.epoch)
-	}
 	for moved := true; moved; {
 		moved = false
 		for chain := range starts {
 			s := &starts[chain]
 			for i, h := range slices.Backward(s.ahead) {
-				if !h.leaves || !isMissed(h) {
-					continue
-				} else if s.word != "" {
+				missed, byWord := isMissed(h, starts)
+				if missed && s.word != "" {
 					s.at, s.ahead, s.whole, moved = h.past, s.ahead[i+1:], false, true
 					break
-				} else if h.other == unknownChain || starts[h.other].word != "" {
+				} else if byWord {
 					return fmt.Errorf("chain %d: %w: slots leave it after this cursor, and their next changes are no longer kept; "+
 						"to go on without its changes up to there, read this chain from OLDEST too", chain, ErrFellOff)
 				}
@@ -172,13 +168,34 @@ func fitTogether(starts []start) error {
 	}
 	for _, source := range starts {
 		for _, out := range source.ahead {
-			if out.leaves && out.other < len(starts) {
-				target := &starts[out.other]
-				target.latest = min(target.latest, target.beforeArrival(out.epoch))
+			targets := targetsOf(out, starts)
+			for i := range targets {
+				targets[i].latest = min(targets[i].latest, targets[i].beforeArrival(out.epoch))
 			}
 		}
 	}
 	return nil
+}
+
+// targetsOf returns the starts of the chains that a hand-over may have given slots to. A newer chain is read from its birth.
+func targetsOf(h handOver, starts []start) []start {
+	switch {
+	case !h.leaves || h.other >= len(starts):
+		return nil
+	case h.other == unknownChain:
+		return starts
+	}
+	return starts[h.other:][:1]
+}
+
+// isMissed reports whether a departure's arrival may be behind its target's start, and whether a word has put it there.
+func isMissed(h handOver, starts []start) (missed, byWord bool) {
+	for _, target := range targetsOf(h, starts) {
+		if target.isBehind(h.epoch) {
+			missed, byWord = true, byWord || target.word != ""
+		}
+	}
+	return missed, byWord
 }
 
 func eachChain(ctx context.Context, chains int, do func(ctx context.Context, chain int) error) error {

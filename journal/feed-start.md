@@ -37,7 +37,8 @@ parse. The reply has four parts again, and `DETAILS` asks for more.
 - A source's entries before such a departure are skipped, for all of its slots.
 - A new reader waits for every chain. Before, [one that was down](bugs/brook_down_chain_holds_all_feeds.md) held up only its relatives. Saved cursors wait for none.
 - It reads each feed up to its last hand-over twice.
-- A node of the last release does not say where slots went, so during a rolling upgrade each of its departures counts as lost.
+- A node of the last release does not say where slots went, so during a rolling upgrade any chain may be the target, and more is skipped.
+  To count all of its departures as lost was tried first: of a wallet's 80 changes, all kept, a reader got the last 20.
 - The order of the client and the search is still not in the simulator. The model test runs the shipped client against the shipped pages.
 
 **Net lines,** without tests: about 400 added, and 425 deleted.

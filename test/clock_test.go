@@ -126,6 +126,8 @@ func TestClocksThatGoWrongInAnOutageDeleteNothing(t *testing.T) {
 }
 
 // Each reader asks just after a deadline, when the head has as a rule yet to delete the key.
+//
+//ci:long
 func TestNoReadScanOrCountShowsAnOverdueKey(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 3, Settings: view.Settings{Chains: 1, Replicas: 3}})

@@ -3,6 +3,7 @@ package test
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -11,10 +12,14 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/sys/durable"
 	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
@@ -62,6 +67,15 @@ func TestDev(t *testing.T) {
 		if err != nil || replies[0].Int() != wantCoins {
 			t.Errorf("the wallet has %v (%v), want %d", replies, err, wantCoins)
 		}
+		locks := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{net.JoinHostPort(host, "7000")}})
+		defer locks.Close()
+		eventually(t, func(ctx context.Context) error { return locks.Set(ctx, "lock", 1, 100*time.Millisecond).Err() })
+		eventually(t, func(ctx context.Context) error { // In a doubt of the time, it would never go.
+			if got, err := locks.Get(ctx, "lock").Result(); err != redis.Nil {
+				return fmt.Errorf("the lock is %q, %v", got, err)
+			}
+			return nil
+		})
 		if len(flags) > 0 {
 			awaitLine("writes/s")
 		} else { // The next session must still open the folder.
@@ -82,6 +96,10 @@ func TestDev(t *testing.T) {
 	}
 
 	session(syscall.SIGTERM, 1)
+	for i := range 5 { // It is the next morning.
+		lastNight := fmt.Appendf(nil, `{"trusted":%q}`, time.Now().Add(-12*time.Hour).Format(time.RFC3339))
+		must(t, os.WriteFile(filepath.Join(dir, fmt.Sprint("n", i+1), "last-time.json"), durable.Seal(lastNight), 0o600))
+	}
 	session(syscall.SIGINT, 2, "--traffic")
 	expectRefusal(t, "holds a cluster that starts at", "dev", "--dir", dir, "--host", host, "--port", "8000")
 }
