@@ -20,6 +20,7 @@ only the clocks' return or `picket clock accept` ends. So is a start of all node
 **What the simulator found.** A recalled time took the whole uptime's slew at the first tick, and ran up to 56 s ahead: a quarter of the seeds.
 Clocks that crept ahead and came back were more than 10 s behind the trusted time, so the 10 s now count from the steady clock's line.
 And in 3 seeds of about 900, a node that had left a start's doubt by a small step took it again from a peer, with no way out.
+In 1 of 4,700, the clocks returned just as the nodes took their first time, and some inherited that doubt without knowing its kind. A peer now says which it is.
 
 **Cost.** After an outage of over 15 minutes, keys whose deadlines fell within it wait for one command, and new lifetimes last too long by its length until then.
 A correction of over 10 s by a time daemon needs that command too. Each node syncs one small file a minute.
@@ -40,7 +41,7 @@ A correction of over 10 s by a time daemon needs that command too. Each node syn
 A read at the head, behind a write, has the key deleted at once. A scan or count goes by the time at which it began, so it waits for one turn of expiry at most.
 A deadline within a doubt is refused at once, since no short wait decides it.
 
-**Cost.** Each key that is read costs one more look at its header, and one with a deadline the time and a lookup. READCOST
+**Cost.** Each key that is read costs one more look at its header, and one with a deadline the time and a lookup. That allocates nothing, and was not timed.
 In a mass expiry, reads of those keys are refused until their turn. Sending such a read to the head would end that, and was not built.
 
 **Net lines,** without tests and the simulator: about 40 more for the time, with the part in `picket dev`, and 160 more for the reads.

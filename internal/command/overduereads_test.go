@@ -97,3 +97,20 @@ func TestAReadAtTheHeadHasItsOverdueKeysDeleted(t *testing.T) {
 		t.Errorf("the second try gives %q", reply)
 	}
 }
+
+func TestLookingForDeadlinesAllocatesNothing(t *testing.T) {
+	d := newDB(t)
+	d.say("SET plain 1")
+	d.say("SET rental 1 PX 9000")
+	var clock kv.Clock = d.now
+	for _, key := range []string{"plain", "rental"} {
+		var r Request
+		if err := r.Parse(toArgs("GET", key)); err != nil {
+			t.Fatal(err)
+		}
+		out := make([]byte, 0, 64)
+		if n := testing.AllocsPerRun(100, func() { r.Read(d.state, clock, RESP2, out) }); n > 0 {
+			t.Errorf("GET %s: %v allocations", key, n)
+		}
+	}
+}

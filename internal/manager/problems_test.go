@@ -53,11 +53,11 @@ func TestADoubtedClockIsAProblem(t *testing.T) {
 	}
 }
 
-func TestOnlyALongJumpAheadAsksTheOperator(t *testing.T) {
-	for seconds, asks := range map[float64]bool{15: false, 7200: true, -7200: false} {
+func TestEveryJumpAsksTheOperator(t *testing.T) {
+	for _, seconds := range []float64{15, 7200, -7200} {
 		status := &control.Status{Leader: "m1", Chains: make([]control.ChainStatus, 1),
 			Nodes: []control.NodeStatus{{NodeInfo: view.NodeInfo{Name: "n1"}, Up: true, ClockDoubted: true, ClockJump: seconds}}}
-		if found := problems(status, findings{}); len(found) != 1 || strings.Contains(fmt.Sprint(found[0]), "The cluster waits for that") != asks {
+		if found := problems(status, findings{}); len(found) != 1 || !strings.Contains(fmt.Sprint(found[0]), "The cluster waits for that") {
 			t.Errorf("a jump of %v s: %+v", seconds, found)
 		}
 	}

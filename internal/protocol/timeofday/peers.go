@@ -103,6 +103,14 @@ func (p *peers) anyDoubts(trusted offset) bool {
 	})
 }
 
+// anyLags reports whether a peer holds to about that time, and says that it may lack an outage.
+func (p *peers) anyLags(trusted offset) bool {
+	return slices.ContainsFunc(p.samples, func(s sample) bool {
+		low, _ := s.bounds(s.Trusted)
+		return s.DoubtFor == tellLagging && !far(low, trusted)
+	})
+}
+
 // latest is for a node that trusts no time. It returns the latest clock that may be right,
 // and whether all those that may be right agree. Those far from its own are wrong only if they are outvoted.
 func (p *peers) latest(own offset, outvoted bool) (latest offset, agreed bool) {

@@ -13,6 +13,8 @@ const (
 	SettleTime = 30 * time.Second
 	// tellAtLeast is how long a doubt is said to last. The previous release heeds it for that long.
 	tellAtLeast = time.Minute
+	// tellLagging stands for a doubt whose trusted time may lack an outage (see belief.mayLag).
+	tellLagging = 2 * tellAtLeast
 	// graceLeases give the others time to speak up, so that a mere restart raises no alarm.
 	graceLeases = 5
 )
@@ -22,6 +24,7 @@ type Reading struct {
 	own, latest offset
 	span        time.Duration // from the earliest that it can be to the latest
 	bound       kv.Bound
+	mayLag      bool // see belief.mayLag
 	isTrusted   bool
 	hasSpread   bool // see belief.spread
 	handsOn     bool // a newcomer needs the trusted time, though it has a spread; see Clock.inheritSpread
@@ -57,7 +60,7 @@ func (c *Clock) publish(v vote) {
 		}
 	} else {
 		r.isTrusted, r.hasSpread, r.trusted = true, b.spread > 0, b.trusted
-		r.latest = b.trusted
+		r.latest, r.mayLag = b.trusted, b.mayLag
 		r.Error = c.own - clamp(c.own, b.trusted, b.trusted+b.spread)
 		if j := b.jump; j != nil {
 			r.Jump, r.NeedsOperator, r.latest = j.to-b.trusted, j.byMajority, max(r.latest, j.to)
@@ -122,6 +125,8 @@ func (r *Reading) Tell(now time.Duration) Word {
 		w.Trusted = now + r.trusted
 	}
 	switch {
+	case r.Jump != 0 && r.mayLag:
+		w.DoubtFor = tellLagging
 	case r.Jump != 0:
 		w.DoubtFor = tellAtLeast
 	case r.handsOn:

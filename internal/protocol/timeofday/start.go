@@ -128,6 +128,7 @@ func (c *Clock) waits() bool {
 }
 
 func (c *Clock) trust(t offset, v vote) {
-	c.belief = &belief{trusted: t, heedsUntil: c.now + heedLeases*c.lease, mayLag: !isOutage(t, v.heard().median(t))}
+	mayLag := !isOutage(t, v.heard().median(t)) || c.peers.anyLags(t)
+	c.belief = &belief{trusted: t, heedsUntil: c.now + heedLeases*c.lease, mayLag: mayLag}
 	c.tie = tie{}
 }
