@@ -107,7 +107,7 @@ func AnyOverdueIn(state kv.Reader, clock kv.Clock, slots view.Range) (err error)
 }
 
 // seesDue changes nothing, and counts toward no limit.
-func (x *execution) seesDue(s sight, by kv.Timestamp) (due bool) {
+func (x *execution) seesDue(s sight, by kv.Timestamp) bool {
 	isDue := func(field []byte) bool {
 		stored, found := x.state.Get(s.key, field)
 		return found && parseTime(stored) <= by
@@ -123,11 +123,13 @@ func (x *execution) seesDue(s sight, by kv.Timestamp) (due bool) {
 			return true
 		}
 	}
-	if s.names == nil {
-		x.state.Fields(s.key, []byte{fieldQueue}, func(field, _ []byte) bool {
-			due = field[0] == fieldQueue && parseTime(field[1:]) <= by
-			return false
-		})
-	}
+	return s.names == nil && x.hasDueField(s.key, by)
+}
+
+func (x *execution) hasDueField(key []byte, by kv.Timestamp) (due bool) {
+	x.state.Fields(key, []byte{fieldQueue}, func(field, _ []byte) bool {
+		due = field[0] == fieldQueue && parseTime(field[1:]) <= by
+		return false
+	})
 	return due
 }
