@@ -33,6 +33,8 @@ type execution struct {
 	reading         bool     // It is a read that must show nothing overdue (E3).
 	metOverdue      bool     // It has met a deadline that has surely passed.
 
+	sentBy kv.Timestamp // of a read: see Request.SentBy
+
 	user      *acl.User // who has sent the request
 	signature signature // for its effects
 

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
@@ -20,11 +21,19 @@ var ErrUndecided = errors.New("UNAVAILABLE a deadline may have passed, but the c
 // Overdue reports whether the last Read has met a deadline that has passed. It should be run again after a pause.
 func (r *Request) Overdue() bool { return r.overdue }
 
+// SentBy tells a read that it had been sent by that time. It then need not wait for what runs out later,
+// which for a hash whose fields keep expiring would have no end.
+func (r *Request) SentBy(at kv.Timestamp) { r.sentBy = at }
+
 // overdue returns why a read must not show that, or nil. A key that has never had a deadline costs it no look at the clock.
 func (x *execution) overdue(s sight) error {
-	if !parseKind(x.state.FirstByte(s.key, nil)).timed || !x.seesDue(s, x.now()) {
+	if !parseKind(x.state.FirstByte(s.key, nil)).timed {
 		return nil
-	} else if x.turn.Doubt.Span > 0 && !x.seesDue(s, x.turn.Earliest()) {
+	}
+	by := min(x.now(), cmp.Or(x.sentBy, x.now()))
+	if !x.seesDue(s, by) {
+		return nil
+	} else if x.turn.Doubt.Span > 0 && !x.seesDue(s, min(by, x.turn.Earliest())) {
 		return ErrUndecided
 	}
 	x.metOverdue = true

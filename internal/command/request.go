@@ -40,7 +40,8 @@ type Request struct {
 	txn   txn   // the body, if the request is a TXN
 
 	putOff  error
-	overdue bool // see Overdue
+	overdue bool         // see Overdue
+	sentBy  kv.Timestamp // see SentBy; 0 if it is not known
 	hasher  hash.Hash
 }
 
@@ -68,7 +69,7 @@ func (r *Request) Parse(args [][]byte) error {
 
 	r.words, r.body, r.sink, r.excused, r.seed = len(args), nil, nil, false, rand.Uint64()
 	r.slot, r.sources, r.hasScript = 0, r.sources[:0], false // A script may have no key.
-	r.user, r.unbound = nil, false
+	r.user, r.unbound, r.sentBy = nil, false, 0
 	size := 0
 	for _, arg := range args {
 		size += len(arg)
@@ -199,7 +200,7 @@ func (r *Request) read(state kv.Reader, turn *kv.Turn, clock kv.Clock, p Protoco
 	}
 	x := r.execution
 	x.begin(state, kv.Turn{}, clock)
-	x.sink, x.spilled, x.torn, x.user = r.sink, 0, false, r.user
+	x.sink, x.spilled, x.torn, x.user, x.sentBy = r.sink, 0, false, r.user, r.sentBy
 	x.source.Seed(r.seed, r.seed)
 	if turn != nil {
 		x.turn, x.workLimit = *turn, maxWork

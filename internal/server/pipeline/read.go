@@ -138,6 +138,9 @@ func (p *Pipeline) runRead(c *call) bool {
 		if !p.makeRoom(c, p.shared.Budget.Replies) {
 			return false
 		}
+		if c.number < c.lane.sentBefore {
+			c.request.SentBy(c.lane.sentBy)
+		}
 		c.aim()
 		c.reply = c.readMemory(&p.gathering().scratch, c.reply[:0])
 		c.confirm()
@@ -184,11 +187,17 @@ func (p *Pipeline) awaitRepair(c *call) {
 }
 
 // awaitExpiry has a read try again after a pause, in which the entry that deletes its key may have come.
+// The reads that have come behind it go by the same time, or each would wait for a turn of expiry of its own.
 func (p *Pipeline) awaitExpiry(c *call) {
 	if p.now >= c.arrived+p.node.Timing().Patience() {
 		p.refuse(c, command.ErrOverdue)
 		return
 	}
+	if l := c.lane; c.number >= l.sentBefore {
+		l.sentBefore = p.number
+		l.sentBy, _ = c.replica.TimeOfDay()
+	}
+	c.request.SentBy(c.lane.sentBy)
 	c.claim.Release()
 	c.step, c.room, c.lane.pauseUntil = readDisk, resp.Small, p.now+retryPause
 }

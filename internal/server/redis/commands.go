@@ -175,8 +175,8 @@ func (c *Command) takes(words int) bool { return words == c.arity || c.arity < 0
 // that reply, ErrSubmitted if the reply comes later, and any other error in place of a reply.
 // The deadline is in the node's uptime.
 func (s *Session) Run(c *Command, words [][]byte, out []byte, deadline time.Duration) ([]byte, error) {
-	s.deadline = deadline
 	start, size := s.node.Uptime(), len(out)
+	s.began, s.deadline = start, deadline
 	s.conn.Meter.Publish()
 	reply, err := s.run(c, words)
 	if err == nil || err == ErrQuit {

@@ -54,14 +54,13 @@ func (s *Session) pauseForMove() bool {
 
 // countListed fails while a chain serves other slots than clients are told, since the masters' sizes would not add up.
 func (s *Session) countListed() (total int64, err error) {
-	began := s.node.Uptime()
 	for _, share := range s.node.Map().Layout() {
 		if !s.lists(s.node.View(share.Chain)) {
 			continue
 		}
 		var size int64
 		var counted view.Range
-		err := s.readUnexpired(share.Chain, share.First, began, func(state kv.Reader, clock kv.Clock, served view.Range) error {
+		err := s.readUnexpired(share.Chain, share.First, func(state kv.Reader, clock kv.Clock, served view.Range) error {
 			size, counted = command.Size(state), served
 			return command.AnyOverdueIn(state, clock, served)
 		})
@@ -198,7 +197,7 @@ func (s *Session) pageOf(id view.ChainID, scan command.Scan, options [][]byte) (
 	v := s.node.View(id)
 	switch {
 	case v.Names(s.node.Name):
-		err = s.readUnexpired(id, scan.Slot(), s.node.Uptime(), func(state kv.Reader, clock kv.Clock, served view.Range) error {
+		err = s.readUnexpired(id, scan.Slot(), func(state kv.Reader, clock kv.Clock, served view.Range) error {
 			scan.End = cursorAfter(served)
 			names, next = scan.Page(state)
 			return command.AnyOverdue(state, clock, names)

@@ -3,7 +3,6 @@ package redis
 import (
 	"cmp"
 	"sync"
-	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/model/kv"
@@ -20,16 +19,15 @@ type stoppedClock struct {
 func (c stoppedClock) TimeOfDay() (kv.Timestamp, kv.Doubt) { return c.at, c.doubt }
 
 // readUnexpired is readSlots for a scan or a count. It reads again while that would take in a key which is overdue (E3).
-// began is in the node's uptime.
-func (s *Session) readUnexpired(id view.ChainID, slot view.Slot, began time.Duration, read func(kv.Reader, kv.Clock, view.Range) error) error {
+func (s *Session) readUnexpired(id view.ChainID, slot view.Slot, read func(kv.Reader, kv.Clock, view.Range) error) error {
 	replica := s.node.Replica(id)
 	if replica == nil {
 		return chain.ErrChanging
 	}
-	// A count goes through many chains, and must not wait for each one's next turn of expiry.
+	// A count or KEYS goes through many chains, and must not wait for each one's next turn of expiry.
 	timeAtStart := sync.OnceValue(func() stoppedClock {
 		at, doubt := replica.TimeOfDay()
-		return stoppedClock{at - kv.Timestamp((s.node.Uptime() - began).Milliseconds()), doubt}
+		return stoppedClock{at - kv.Timestamp((s.node.Uptime() - s.began).Milliseconds()), doubt}
 	})
 	for {
 		var overdue error

@@ -145,7 +145,7 @@ func (s *Session) clusterSlotStats(args [][]byte) (any, error) {
 // countKeys takes slots in order, and reads each run of them in one chain at once.
 func (s *Session) countKeys(slots []view.Slot, keys map[view.Slot]int) error {
 	m, inTime := s.node.Map(), func() bool { return s.node.Uptime() < s.deadline }
-	for began := s.node.Uptime(); len(slots) > 0; {
+	for len(slots) > 0 {
 		id, n := m.ChainOf(slots[0]), 1
 		for n < len(slots) && slots[n] == slots[n-1]+1 && m.ChainOf(slots[n]) == id {
 			n++
@@ -153,7 +153,7 @@ func (s *Session) countKeys(slots []view.Slot, keys map[view.Slot]int) error {
 		var counts map[view.Slot]int
 		var finished, whole bool
 		run := view.Range{First: slots[0], Last: slots[n-1]}
-		err := s.readUnexpired(id, run.First, began, func(state kv.Reader, clock kv.Clock, served view.Range) error {
+		err := s.readUnexpired(id, run.First, func(state kv.Reader, clock kv.Clock, served view.Range) error {
 			if err := command.AnyOverdueIn(state, clock, run); err != nil {
 				return err
 			}
