@@ -24,20 +24,33 @@ type lastTime struct {
 // It goes on without a file that it cannot read, since the node's peers have their own.
 func (n *node) recallTime() (stored time.Duration) {
 	n.clock.Locate(n.Info.Name, n.Map)
-	var last lastTime
-	file, err := os.ReadFile(filepath.Join(n.Dir, lastTimeFile))
-	if err == nil {
-		err = errors.Join(durable.CheckSeal(file), json.Unmarshal(file, &last))
-	}
+	stored, err := readLastTime(n.Dir)
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			n.Logger.Warn("cannot read the last time that the node trusted", "error", err)
 		}
 		return 0
 	}
-	stored = time.Duration(last.Trusted.UnixNano())
 	n.clock.Recall(stored, now())
 	return stored
+}
+
+// readLastTime falls back on the file that a release before format 11 kept while it doubted a jump of the clocks.
+func readLastTime(dir string) (time.Duration, error) {
+	read := func(name string, into any) error {
+		file, err := os.ReadFile(filepath.Join(dir, name))
+		if err != nil {
+			return err
+		}
+		return errors.Join(durable.CheckSeal(file), json.Unmarshal(file, into))
+	}
+	var last lastTime
+	if err := read(lastTimeFile, &last); !errors.Is(err, fs.ErrNotExist) {
+		return time.Duration(last.Trusted.UnixNano()), err
+	}
+	var doubt struct{ Shown, Jump time.Duration }
+	err := read("clock-jump.json", &doubt)
+	return doubt.Shown - doubt.Jump, err
 }
 
 // keepTime keeps the file within a minute of the trusted time. It may have to wait for the disk, which a tick must not.
