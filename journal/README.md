@@ -12,6 +12,8 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [first-bugs](first-bugs.md): the earliest bugs, in one table, each with the check that found it
 - [fixes-in-f1a3a4a](fixes-in-f1a3a4a.md): what that release fixed, as its users saw it
 - [after-07516e4a](after-07516e4a.md): the testing of that release and of its fixes, what the fixes cost, and the untried leads
+- [no-fix](no-fix.md): the losses and wrong answers that no system could avoid, each with its proof
+- [noise](noise.md): the drills on a host that freezes processes and holds syncs
 - [contradictions](contradictions.md): where that release's documents disagreed, and which side was mended
 
 The README's [known issues](../README.md#known-issues) list the open ones.
@@ -27,6 +29,8 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [lease](lease.md): how long a failover takes, and keeping reads going through it
 - [pair-leases](pair-leases.md): leases for each pair of nodes, resting replicas, and what an idle node costs
 - [commit-and-aside](commit-and-aside.md): the rules for a commit in four hops, and for a late member to step aside; not built
+- [notices](notices.md): witnesses that remember each removal, so that managers may forget; empty folders; `min-replicas`
+- [operator-moves-time](operator-moves-time.md): no jump of the clocks is believed by waiting, and no overdue key is shown
 - [useful-answers](useful-answers.md): a member that answers, and yet stops its chain
 - [copied-folders](copied-folders.md): telling a folder from its copy, against forks and lost writes
 - [judging-moves](judging-moves.md): asking in every round whether a move is wanted, fits and gains
@@ -52,6 +56,9 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [moving-slots](moving-slots.md): the design of splits and merges, and what its model found
 - [slot-map](slot-map.md): which splits and merges, routing while the map is behind, scans and the feed
 - [growing-under-load](growing-under-load.md): why moves and drains made clients wait, and pacing by late wake-ups
+- [lost-chains-together](lost-chains-together.md): one command for all lost chains, and the design for evidence in the slot, which is not built
+- [backups-amid-moves](backups-amid-moves.md): why a backup waits for the moves that are under way
+- [undoing-a-player](undoing-a-player.md): naming the writes that a tag's restore undoes
 - [blind-spots](blind-spots.md): what a restore does about the transfers that it cannot find
 - [installing-ranges](installing-ranges.md): what a move or a restore carries, and sealing one player
 - [regions](regions.md): waits that follow distance, a region's loss, and clients that read nearby
@@ -107,6 +114,8 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [client-pipeline](client-pipeline.md): running one connection's requests side by side, and answering in order
 - [refusals](refusals.md): a refusal that no library resends, and a slot's order as a pure state machine
 - [scattering-clients](scattering-clients.md): four attempts at ordering commands that a library sends to several nodes
+- [libraries](libraries.md): WATCH, MOVED and tours for libraries that change connection, and what an old map costs
+- [import-runs](import-runs.md): a run that ends at any change of its source, and a fence in place of silence
 - [blocking-reads](blocking-reads.md): XREAD BLOCK as ordinary reads that hints wake
 - [functions](functions.md): where libraries are kept, the lease on them, and what a call costs
 - [scripts](scripts.md): running Lua at the head, and metering an interpreter that counts nothing
@@ -123,6 +132,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [multi](multi.md): MULTI as one entry, and WATCH with no version in any key
 - [redis-commands](redis-commands.md): streams, fair random picks, and set algebra in bounded memory
 - [feed](feed.md): where the change feed is kept, so that it outlasts its replicas and writes no save twice
+- [feed-start](feed-start.md): where a new reader starts, so that no key has a gap
 - [feed-age](feed-age.md): why the feed ages by running time, and by no date
 - [erasing](erasing.md): finding one player's keys and stored replies, and getting them off the disks
 - [fair-shares](fair-shares.md): backpressure in place of refusals: time, memory, the disks and links
