@@ -213,24 +213,11 @@ func (r *run) end(ctx context.Context, result *Result) (*Result, error) {
 func clusterOf(ctx context.Context, target *client.Client) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	chains, err := target.Cursors(ctx, client.Oldest)
+	cursors, err := target.Cursors(ctx, client.Newest)
 	if err != nil {
 		return "", err
 	}
-	// Cursors(Newest) would wait for a pause between moves, so that its cursors fit together.
-	cursors := slices.Repeat([]client.Cursor{client.Newest}, len(chains))
-	found, stamp := errors.New("chain 0 has answered"), ""
-	err = target.Follow(ctx, cursors, func(page client.Page) error {
-		if page.Chain != 0 {
-			return nil
-		}
-		stamp = stampOf(string(page.Cursor))
-		return found
-	})
-	if err != found {
-		return "", err
-	}
-	return stamp, nil
+	return stampOf(string(cursors[0])), nil
 }
 
 func stampOf(cursor string) string { return cursor[strings.LastIndexByte(cursor, '-')+1:] }
