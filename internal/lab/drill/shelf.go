@@ -61,8 +61,12 @@ func (o *outage) shelfReads(c control.ChainStatus, inDoubt bool) (everywhere []s
 	// A page may show any key, so it has to wait for a write that a silent tail has left in doubt (R2).
 	if !inDoubt {
 		first := view.EvenSlots(c.ID, o.settings.Chains).First
+		scan := []string{"PICKET", "SCAN", strconv.FormatUint(command.CursorAt(first), 10)}
+		if o.failed.anyIn(c.Members) { // The chain cannot commit, so it cannot delete a rental that falls due, and no page may list one (E3).
+			scan = append(scan, "MATCH", small.value+"*")
+		}
 		everywhere = append(everywhere,
-			shelfRead{"scans", "*2\r\n", []string{"PICKET", "SCAN", strconv.FormatUint(command.CursorAt(first), 10)}},
+			shelfRead{"scans", "*2\r\n", scan},
 			shelfRead{"the feed", "*3\r\n", []string{"PICKET", "FEED", fmt.Sprint(c.ID), "NEWEST"}})
 	}
 	return everywhere, shelfRead{"streamed replies", string(command.AppendArray(nil, shelfStream)) + strings.Repeat(largeReply, shelfStream),
