@@ -87,6 +87,9 @@ func Dial(ctx context.Context, addrs []string, options Options) (*Client, error)
 	return c, nil
 }
 
+// Cluster returns the ID of the cluster, which differs from that of any other, even one restored from its backup.
+func (c *Client) Cluster() string { return *c.links.cluster.Load() }
+
 // Close drops every connection. Calls that are under way end with [ErrClosed],
 // or with [ErrInDoubt] if they are writes that may have been sent.
 func (c *Client) Close() {

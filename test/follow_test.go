@@ -15,13 +15,23 @@ import (
 func TestATenantFollowsItsRedis(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{TLS: true, Managers: 1, Settings: view.Settings{Chains: 2, Replicas: 1}})
-	addTenants(t, c, map[string]string{"t2": "~t2:* +@all -@dangerous"})
+	addTenants(t, c, map[string]string{"t2": "~{t2:* +@all -@dangerous", "t3": "~t3:* +@all -@dangerous"})
 	ctx, source := clustertest.Context(t), startRedis(t, c, 6380)
 	must(t, source.Set(ctx, "wallet", 7, 0).Err())
 	must(t, source.ConfigSet(ctx, "min-replicas-to-write", "99").Err())
-	cmd := exec.CommandContext(ctx, clustertest.Binary(t), "import", "--follow", "--rewrite", "(.*)=t2:$1", "--dir", t.TempDir(),
-		"--from", source.Options().Addr, "--from-password", redisPassword, "--addr", c.NodeAddrs()[0], "--tls-ca", c.Access().CAFile, "--user", "t2")
-	cmd.Env = append(os.Environ(), "PICKET_PASSWORD="+c.Access().Password)
+	importAs := func(user string, flags ...string) *exec.Cmd {
+		cmd := exec.CommandContext(ctx, clustertest.Binary(t), append([]string{"import", "--dir", t.TempDir(), "--user", user,
+			"--from", source.Options().Addr, "--from-password", redisPassword, "--addr", c.NodeAddrs()[0], "--tls-ca", c.Access().CAFile}, flags...)...)
+		cmd.Env = append(os.Environ(), "PICKET_PASSWORD="+c.Access().Password)
+		return cmd
+	}
+	// This tenant's patterns do not name its tags, so it has no feed. A plain import needs none.
+	if said, err := importAs("t3", "--rewrite", "(.*)=t3:$1").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	} else if coins, err := dialAs(t, c, "t3").GetInt(ctx, "t3:wallet"); coins != 7 {
+		t.Errorf("the wallet has %d, %v", coins, err)
+	}
+	cmd := importAs("t2", "--follow", "--rewrite", "(.*)={t2:$1}")
 	out, err := cmd.StdoutPipe()
 	must(t, err)
 	cmd.Stderr = cmd.Stdout
@@ -33,7 +43,7 @@ func TestATenantFollowsItsRedis(t *testing.T) {
 			t.Fatal(said)
 		}
 	}
-	if coins, err := dialAs(t, c, "t2").GetInt(ctx, "t2:wallet"); coins != 7 {
+	if coins, err := dialAs(t, c, "t2").GetInt(ctx, "{t2:wallet}"); coins != 7 {
 		t.Errorf("the wallet has %d, %v", coins, err)
 	}
 }

@@ -56,6 +56,11 @@ type Feed struct {
 	stamp uint32
 }
 
+// FeedStamp returns the number that ends each cursor of one chain of one cluster.
+func FeedStamp(cluster string, id view.ChainID) uint32 {
+	return uint32(xxhash.Sum64(binary.BigEndian.AppendUint16([]byte(cluster), uint16(id))))
+}
+
 // ParseFeed parses what follows the name in: PICKET FEED chain OLDEST|NEWEST|cursor [COUNT n] [MOVES] [NEXTMOVE [DETAILS]] [RAW] [USERS] [KEYS patterns]
 // There must be at least the first two words.
 func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
@@ -64,7 +69,7 @@ func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 		return Feed{}, ErrNoSuchChain
 	}
 	f := Feed{Chain: view.ChainID(id), count: defaultFeedPage}
-	f.stamp = uint32(xxhash.Sum64(binary.BigEndian.AppendUint16([]byte(cluster.Cluster), uint16(id))))
+	f.stamp = FeedStamp(cluster.Cluster, f.Chain)
 	switch cursor := args[1]; {
 	case Is(cursor, "oldest"):
 		f.from, f.start, f.FromOldest = "OLDEST", kv.History.Oldest, true

@@ -20,8 +20,7 @@ func TestADeletionJustBeforeADeadlineIsNotUndone(t *testing.T) {
 
 // writeAndDie leaves what a follower does that is killed just after its TXNs.
 func (s *sides) writeAndDie(keys ...*contents) {
-	j, err := s.job(s.Context())
-	must(s, err)
+	j := s.job()
 	l, err := openLedger(s.Dir+"/ledger", fmt.Sprintln(j.Cluster, 0, ""))
 	must(s, err)
 	m := mirror{Options: &s.Options, ledger: l, touches: &touches{own: map[string]bool{}}}

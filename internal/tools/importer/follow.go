@@ -58,10 +58,7 @@ type follower struct {
 func Follow(ctx context.Context, o FollowOptions) (_ Status, err error) {
 	o.setDefaults()
 	defer o.replaced.close()
-	j, err := o.job(ctx)
-	if err != nil {
-		return Status{}, err
-	}
+	j := o.job()
 	f := &follower{FollowOptions: o, picket: &picketReader{options: o.Picket}, cluster: j.Cluster, stop: ctx.Done()}
 	f.noteStranger = sync.OnceFunc(func() {
 		o.Notice("Picket has some of the source's keys already. If another import brought them, it may also have keys that the source " +

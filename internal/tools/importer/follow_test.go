@@ -252,8 +252,7 @@ func TestAFollowerUndoesNoClientsWrite(t *testing.T) {
 // The follower is killed with a TXN on its way, which arrives only after the next run has caught up.
 func TestATxnOfAKilledFollowerCannotArriveLate(t *testing.T) {
 	s := newSides(t)
-	j, err := s.job(t.Context())
-	must(t, err)
+	j := s.job()
 	l, err := openLedger(s.Dir+"/ledger", fmt.Sprintln(j.Cluster, 0, ""))
 	must(t, err)
 	late := client.NewTxn().Set("wallet", "1")

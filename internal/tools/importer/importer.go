@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/command"
 )
 
 // Options say what to copy, and where.
@@ -68,12 +69,8 @@ func (o *Options) warnOfGroups(c *contents) {
 }
 
 // job lacks what only the source can say.
-func (o *Options) job(ctx context.Context) (job, error) {
-	cluster, err := clusterOf(ctx, o.Target)
-	if err != nil {
-		err = fmt.Errorf("reaching Picket: %w", err)
-	}
-	return job{Target: o.TargetName, Cluster: cluster, Replace: o.Replace, Rewrite: o.Rewrite.String()}, err
+func (o *Options) job() job {
+	return job{Target: o.TargetName, Cluster: clusterOf(o.Target), Replace: o.Replace, Rewrite: o.Rewrite.String()}
 }
 
 // unreachable adds the likely cause if the source has hung up, which is all that Redis does when TLS is not as it wants.
@@ -124,10 +121,7 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		return nil, o.unreachable(err)
 	}
 	defer source.close()
-	j, err := o.job(ctx)
-	if err != nil {
-		return nil, err
-	}
+	j := o.job()
 	j.Layout, j.Writes = source.layout, source.writes
 	saved, resumed, err := openCheckpoint(o.Dir, j)
 	if err != nil {
@@ -209,15 +203,10 @@ func (r *run) end(ctx context.Context, result *Result) (*Result, error) {
 	return result, r.checkpoint.startOver()
 }
 
-// clusterOf returns what tells the cluster from any other: the stamp that ends a cursor of its feed.
-func clusterOf(ctx context.Context, target *client.Client) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	cursors, err := target.Cursors(ctx, client.Newest)
-	if err != nil {
-		return "", err
-	}
-	return stampOf(string(cursors[0])), nil
+// clusterOf returns what tells the cluster from any other: the stamp that ends a cursor of its first chain.
+// It does not ask the feed, which a tenant may lack.
+func clusterOf(target *client.Client) string {
+	return fmt.Sprintf("%08x", command.FeedStamp(target.Cluster(), 0))
 }
 
 func stampOf(cursor string) string { return cursor[strings.LastIndexByte(cursor, '-')+1:] }

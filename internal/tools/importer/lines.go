@@ -24,10 +24,7 @@ import (
 func Load(ctx context.Context, o Options, lines io.Reader) (*Result, error) {
 	o.setDefaults()
 	defer o.replaced.close()
-	j, err := o.job(ctx)
-	if err != nil {
-		return nil, err
-	}
+	j := o.job()
 	saved, err := lockCheckpoint(o.Dir)
 	if err != nil {
 		return nil, err
