@@ -47,7 +47,8 @@ func (r *run) checkAlive(p *cluster.Process) {
 	r.claim(history.Recovers, "no process crashes").Case(err == nil, "%v", err)
 }
 
-var alarming = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+// alarming takes in the stacks that follow, since a test's logs go with its folder.
+var alarming = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n?){1,50}`)
 
 // checkLog finds the crashes of processes that were killed or expected to stop anyway.
 func (r *run) checkLog(p *cluster.Process) {
