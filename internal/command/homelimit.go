@@ -13,7 +13,7 @@ import (
 func (t *transfer) limitedKeys() (keys [][]byte) {
 	for i := range t.home.legs {
 		check := &t.home.legs[i]
-		if check.goods != nil || check.isLine() {
+		if check.goods != nil || !check.step.mayBeALimit() {
 			continue
 		}
 		for j := range t.home.legs {
@@ -23,6 +23,18 @@ func (t *transfer) limitedKeys() (keys [][]byte) {
 		}
 	}
 	return keys
+}
+
+// mayBeALimit reports whether the step is a REQUIRE that more goods could break. They break no lower bound, and remove nothing.
+func (s *step) mayBeALimit() bool {
+	switch s.require.op {
+	case "", "ge", "gt":
+		return false
+	case "eq":
+		asksIfThere := len(s.keys) == 1 && slices.Contains([]string{"exists", "hexists", "sismember"}, s.name)
+		return !asksIfThere || string(s.require.operand) != "1"
+	}
+	return true
 }
 
 // target returns the kv key of a leg's goods or ledger line.

@@ -2,7 +2,10 @@ package command
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+
+	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
 func TestALimitAtHomeCountsWhatPendingTransfersMayBring(t *testing.T) {
@@ -45,4 +48,33 @@ func TestALimitAtHomeWaitsOnlyForWhatCouldBreakIt(t *testing.T) {
 
 	// A gift that is refused comes back.
 	d.want("HSET {r}items hat 1", ":1", "TRANSFER {r} gift NOWAIT 5 HGIVE {r}items {s}items hat 1", "+PENDING", claim("5", "{r}", "hat"), said(ErrTransferPending))
+}
+
+// The outbox grows for as long as any chain is down, so a check that no goods can break must not go through it.
+func TestOnlyALimitReadsTheOutbox(t *testing.T) {
+	const pending = 200
+	d := newDB(t)
+	d.want("HSET {p}items hat 1", ":1", "SET {q}coins 1000", "+OK")
+	for n := range pending {
+		d.want(fmt.Sprintf("TRANSFER {q} gift-%d NOWAIT 4 GIVE {q}coins {down}coins 1", n), "+PENDING")
+	}
+	for check, isLimit := range map[string]bool{
+		"6 REQUIRE GE 1 HGET {p}items hat":      false,
+		"5 REQUIRE GT 0 HLEN {p}items":          false,
+		"5 REQUIRE EQ 1 EXISTS {p}items":        false,
+		"6 REQUIRE EQ 1 HEXISTS {p}items hat":   false,
+		"6 REQUIRE EQ 1 EXISTS {p}items {p}bag": true,
+		"6 REQUIRE EQ 0 HEXISTS {p}items cap":   true,
+		"6 REQUIRE EQ 1 HGET {p}items hat":      true,
+		"6 REQUIRE LE 1 HGET {p}items hat":      true,
+	} {
+		if err := d.request.Parse(toArgs(strings.Fields("TRANSFER {p} id NOWAIT " + check + " 5 HGIVE {drop}stock {p}items hat 1")...)); err != nil {
+			t.Fatal(err)
+		}
+		budget := kv.Budget(pending / 2)
+		_, reply := d.request.Execute(d.state, kv.Turn{Time: d.now, Budget: &budget}, RESP2, nil)
+		if budget.Spent() != isLimit || !isLimit && string(reply) != "+PENDING\r\n" {
+			t.Errorf("%s got %q, with %d of its budget left", check, reply, budget)
+		}
+	}
 }
