@@ -32,9 +32,12 @@ func receipts(from, to int) (ops []kv.Op) {
 	return ops
 }
 
-func openAtNine(t *testing.T, disk vfs.FS) *testStore {
-	s := open(t, testOptions(disk))
-	return s
+// storeAsRows has chain 1 write its IDs as rows, as format 8 did, until the store is opened again.
+func (s *testStore) storeAsRows() {
+	c := s.Chain(1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastTimed = engine.AboveTimed
 }
 
 // idTraffic makes entries that bring mostly new IDs, and now and then do all else that an entry can do to one.
@@ -96,8 +99,11 @@ func TestBundledIDsAgainstModel(t *testing.T) {
 			log := []kv.Entry{entry(1, tr.ops()...)}
 			s, peer, want := open(t, testOptions(disk)), storeWith(t, log), stateAfter(log)
 			defer func() { s.Close() }()
+			s.storeAsRows()
+			peer.storeAsRows()
 			s.commit(1, log...)
-			must(t, s.flush())
+			must(t, s.Close())
+			s = open(t, testOptions(disk))
 			commit := func() {
 				e := entry(view.Seq(len(log)+1), tr.ops()...)
 				log = append(log, e)
@@ -173,7 +179,7 @@ func spoilAReceipt(t *testing.T, disk *vfs.MemFS, state *kv.Memory, random *rand
 func TestABadBlockOfBundlesCostsOnlyItsOwnIDs(t *testing.T) {
 	t.Parallel()
 	disk, log := vfs.NewMem(), []kv.Entry{entry(1, receipts(0, 3000)...)}
-	must(t, openAtNine(t, disk).Close())
+	must(t, open(t, testOptions(disk)).Close())
 	s := withBadBlocks(t, disk, log, noise(1400, 40))
 	if lost := s.expectTruth(1, log); lost == 0 || lost > 140 {
 		t.Errorf("%d IDs are lost", lost)
@@ -197,7 +203,7 @@ func TestIDsAreStoredInBundles(t *testing.T) {
 func TestPurgeLeavesNoReceiptThatHasLeftItsBundle(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewMem()
-	s := openAtNine(t, disk)
+	s := open(t, testOptions(disk))
 	defer s.Close()
 	log := []kv.Entry{entry(1, receipts(0, 500)...), entry(2,
 		kv.Op{Kind: kv.Forget, Key: []byte(requestID(101))}, put(requestID(200), "", []byte("erased")),
