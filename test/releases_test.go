@@ -309,6 +309,7 @@ func expectRefusalOf(t *testing.T, binary, saying string, args ...string) {
 func TestAnOlderClusterIsToldTheStepToTake(t *testing.T) {
 	t.Parallel()
 	const step = "start them all on the newer release"
+	const byWayOf = "run `picket upgrade` on release " + lastRelease
 	older, last, this := clustertest.ReleaseBinary(t, releaseOfFormat9), clustertest.ReleaseBinary(t, lastRelease), clustertest.Binary(t)
 	c := clustertest.StartRelease(t, releaseOfFormat9, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 2, Replicas: 3}})
 	k := &keepsake{t: t, conn: plain(t, c)}
@@ -317,11 +318,14 @@ func TestAnOlderClusterIsToldTheStepToTake(t *testing.T) {
 
 	must(t, node.Stop())
 	expectRefusalOf(t, this, step, node.Argv[1:]...)
-	expectRefusalOf(t, this, step, "status", "--managers", managers(c))
+	expectRefusalOf(t, this, byWayOf, "status", "--managers", managers(c))
+	eldest := clustertest.StartRelease(t, releaseOfFormat8, cluster.Config{Managers: 1, Settings: view.Settings{Chains: 1, Replicas: 1}})
+	expectRefusalOf(t, this, byWayOf, "status", "--managers", managers(eldest)) // Its own refusal names no step.
+	eldest.KillAll()
 
 	restartOn(t, c, last)
 	must(t, node.Stop())
-	expectRefusalOf(t, this, "run `picket upgrade` on a release that knows both", node.Argv[1:]...)
+	expectRefusalOf(t, this, byWayOf, node.Argv[1:]...)
 	must(t, node.Start())
 	awaitWell(t, last, c)
 	run(t, last, "upgrade", "--managers", managers(c))

@@ -18,7 +18,7 @@ import (
 // nextRelease is this one with one more format, which changes the checksum of every message between replicas, and of
 // every record in the log. This release would take both for damage. It logs when it first reads each, so that the test knows.
 var nextRelease = []clustertest.Edit{
-	{File: "model/format/format.go", From: `import "fmt"`, To: `import ("fmt"; "sync"; "sync/atomic")
+	{File: "model/format/format.go", From: "\t\"strings\"\n)", To: `"strings"; "sync"; "sync/atomic")
 		func init() { Known.Newest++ }
 		var InUse atomic.Uint32
 		var seen sync.Map

@@ -9,7 +9,10 @@
 // the behaviours for older processes go, and every reader of their bytes stays: see FirstStored.
 package format
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // Level is one set of formats.
 type Level uint8
@@ -50,7 +53,15 @@ func (r Range) From(marked Level) Range { return Range{max(r.Oldest, marked), r.
 
 // stepFromOlder tells an operator how to leave a level that is below Known.Oldest.
 const stepFromOlder = "either stop every manager and node, and start them all on the newer release, " +
-	"or first run `picket upgrade` on a release that knows both formats (docs/deploy.md)"
+	"or first run `picket upgrade` on release e1856781 (docs/deploy.md)"
+
+// WithStep puts that step into a refusal of Meet from an earlier release, which cannot name the release to go by.
+func WithStep(refusal string) string {
+	if why, step, _ := strings.Cut(refusal, "; "); strings.HasSuffix(step, "share a format") || strings.HasSuffix(step, "knows both formats") {
+		return why + "; " + stepFromOlder
+	}
+	return refusal
+}
 
 // Reaches says why a release that knows r is too old for something, such as "the cluster", at this level.
 func (r Range) Reaches(what string, level Level) error {

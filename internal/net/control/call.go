@@ -102,5 +102,8 @@ func readError(response *http.Response) error {
 	if json.NewDecoder(io.LimitReader(response.Body, maxMessage)).Decode(refusal) != nil || refusal.Code == "" {
 		return fmt.Errorf("it answered %q, so it is not a manager's first port, or it uses TLS and needs other --certs", response.Status)
 	}
+	if refusal.Code == WrongVersion {
+		refusal.Message = format.WithStep(refusal.Message)
+	}
 	return refusal
 }
