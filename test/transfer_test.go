@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -104,6 +105,27 @@ func TestTransfers(t *testing.T) {
 		if refusal, ok := errors.AsType[*client.RefusedError](store.Transfer(ctx, sale("poor", "level 9"))); !ok || refusal.Key != buyer+"coins" || refusal.Found != "50" {
 			t.Errorf("got %#v", refusal)
 		}
+	})
+
+	t.Run("claims that come together keep to a limit at home", func(t *testing.T) {
+		const fan, drop, limit = "{fan}", "{hats}", 2
+		must(t, stock.Set(ctx, fan+"coins", 100, 0).Err())
+		must(t, stock.HSet(ctx, drop+"stock", "hat", 100).Err())
+		var claims sync.WaitGroup
+		for range 12 {
+			claims.Go(func() {
+				claim := client.NewTransfer(fan).Require(client.Field(fan+"items", "hat").AtMost(limit-1)).
+					Give(fan+"coins", drop+"coins", 5).GiveField(drop+"stock", fan+"items", "hat", 1)
+				if err := store.Transfer(ctx, claim); err != nil && !errors.Is(err, client.ErrRefused) {
+					t.Error(err)
+				}
+			})
+		}
+		claims.Wait()
+		if hats, err := stock.HGet(ctx, fan+"items", "hat").Int(); hats != limit {
+			t.Errorf("the player has %d hats: %v", hats, err)
+		}
+		expectCoins(t, fan, 100-5*limit)
 	})
 
 	t.Run("a client cannot forge a delivery", func(t *testing.T) {
