@@ -96,7 +96,7 @@ func TestRequestIDsOutlastARollBackAndAnUpgrade(t *testing.T) {
 	restartOn(t, c, this)
 	check(3)
 	picket(t, c, "upgrade")
-	awaitAnswer(t, k.conn, "[1]", "TXN "+slotMate+" "+before[0]+" 2 INCR "+slotMate+"visits") // once its head has heard
+	awaitAnswer(t, k.conn, "[1]", "TXN "+slotMate+" "+before[0]+" 2 INCR "+slotMate+"visits")
 	spend(slotMate, between)
 	k.write("IDREUSED applied", "TXN "+playerOfSlot+" "+before[0]+" 3 INCRBY "+playerOfSlot+"wallet 11")
 	k.write("IDREUSED refused", "TXN "+playerOfSlot+" "+before[2]+" 3 INCRBY "+playerOfSlot+"wallet 11")

@@ -39,7 +39,7 @@ func pauseChain(t *testing.T, c *cluster.Cluster, members []*cluster.Process, ke
 	})
 	t.Cleanup(resume)
 	eventually(t, func(ctx context.Context) error {
-		if err := head.Set(ctx, key, 5, 0).Err(); !redis.HasErrorPrefix(err, "UNAVAILABLE") && !redis.HasErrorPrefix(err, "TRYAGAIN") {
+		if err := head.Set(ctx, key, 5, 0).Err(); !redis.HasErrorPrefix(err, "UNAVAILABLE") {
 			return fmt.Errorf("a write got %v", err)
 		}
 		return nil

@@ -8,7 +8,7 @@ import sys
 import time
 
 from redis.cluster import ClusterNode, RedisCluster
-from redis.exceptions import ClusterDownError, MovedError, RedisClusterException, RedisError, ResponseError, TryAgainError
+from redis.exceptions import ClusterDownError, MovedError, RedisClusterException, RedisError, ResponseError
 
 
 class Refused(Exception):
@@ -52,7 +52,7 @@ def commit(store: Store, key: str, request_id: str, steps: list[tuple], patience
             if not isinstance(replies, list):
                 raise ValueError(f"{request_id} was not used by a TXN of {key}")
             return replies
-        except (TryAgainError, MovedError, ClusterDownError) as error:
+        except (MovedError, ClusterDownError) as error:
             trouble = error
         except ResponseError as error:
             prefix = str(error).split()[0]

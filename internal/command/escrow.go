@@ -27,8 +27,7 @@ type heldBack struct{ leg *leg }
 
 const heldReason = "finds the goods held by transfers that may yet be refunded"
 
-// Error has a word of its own, so that no caller takes it for "sold out". It names
-// the step as any step's error does, by which a client of format 8 knows that it is final.
+// Error has a word of its own, so that no caller takes it for "sold out".
 func (h heldBack) Error() string {
 	return inStep(h.leg.number, fmt.Errorf("HELD %s %s", strings.ToUpper(h.leg.goods.name), heldReason)).Error()
 }

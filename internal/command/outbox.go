@@ -80,8 +80,7 @@ func (x *execution) hasTransfersFrom(tag []byte) (found bool) {
 	return found
 }
 
-// forgottenField, under refundKey, marks an entry whose transfers leave the outbox unsettled. A reader of format 9
-// sees only the key, and so takes them for refunded rather than done.
+// forgottenField, under refundKey, marks an entry whose transfers leave the outbox unsettled.
 var forgottenField = []byte{'f'}
 
 // ForgetTransfersFrom returns the effects that take some slots' oldest transfers out of the outbox and the escrow, with no outcome

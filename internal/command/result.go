@@ -22,7 +22,7 @@ const (
 	resultError
 	resultArray
 	resultSet
-	// Only what needs format 9 gives a receipt these. Each but the first two has its RESP3 text.
+	// No receipt from before format 9 has these. Each but the first two has its RESP3 text.
 	resultMap
 	resultNullArray
 	resultDouble
@@ -30,7 +30,7 @@ const (
 	resultBigNumber
 	resultVerbatim
 
-	resultPairs // an array of names and scores in turn, which RESP3 nests; it needs format 9 too
+	resultPairs // an array of names and scores in turn, which RESP3 nests
 )
 
 var (

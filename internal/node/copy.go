@@ -40,13 +40,13 @@ type copyRequest struct {
 	Chain view.ChainID `json:"chain"`
 	// WithLost is left out by a release that cannot take a copy which lacks some values or keys.
 	WithLost bool `json:"with_lost,omitempty"`
-	// InUse asks for a list of the keys that are in use, at the end. A release of format 8 neither asks nor answers.
+	// InUse asks for a list of the keys that are in use, at the end.
 	InUse bool `json:"in_use,omitempty"`
-	// Purged asks for copyPurged. A release of format 9 neither asks nor answers.
+	// Purged asks for copyPurged.
 	Purged bool `json:"purged,omitempty"`
 	// FeedFrom asks only for a block of the feed. An older release begins a copy instead, and is hung up on.
 	FeedFrom view.Seq `json:"feed_from,omitempty"`
-	// OrLater takes the feed's next block if it lacks that entry. A release of format 9 gives none then.
+	// OrLater takes the feed's next block if it lacks that entry.
 	OrLater bool `json:"or_later,omitempty"`
 }
 

@@ -23,7 +23,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/auth"
@@ -44,8 +43,6 @@ const errStopping chain.TryAgain = "this node is shutting down"
 
 // Options configures a Server. Only Name and Backend are required.
 type Options struct {
-	// FolderFormat returns the level that the node's folder is marked with.
-	FolderFormat func() format.Level
 	// IsNew says that the node has started on an empty folder.
 	IsNew bool
 	// Unserved, if set, says why the node can serve nothing, for clients that check its health.
@@ -99,7 +96,7 @@ type Server struct {
 func New(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MaxClients = cmp.Or(options.MaxClients, footprint.OpenFiles().Clients)
-	node := &backend.Node{Backend: options.Backend, Name: options.Name, Started: time.Now(), FolderFormat: options.FolderFormat}
+	node := &backend.Node{Backend: options.Backend, Name: options.Name, Started: time.Now()}
 	s := &Server{
 		Options: options,
 		Wakes:   wake.NewBoard(node, options.DialWakes),

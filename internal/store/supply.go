@@ -30,7 +30,7 @@ type Need struct {
 	Split bool
 	// Only, if set, are the parts of Keys that are needed, each one key. An earlier release supplies the keys between them too.
 	Only engine.Spans
-	// PastHoles lets the peer go on past its own damage. See Supply.Lost. The release before format 9 stops there all the same.
+	// PastHoles lets the peer go on past its own damage. See Supply.Lost.
 	PastHoles bool
 
 	Gap engine.Gap
@@ -42,7 +42,7 @@ type Supply struct {
 	Entries []kv.Entry
 	Tip     view.Position
 	Lacking bool
-	// Committed and Reach are those of lineage.Peer. The release before format 9 leaves them out, and passes over them.
+	// Committed and Reach are those of lineage.Peer.
 	Committed view.Seq
 	Reach     view.Position
 	// If there are no Entries, Wanted has the references of the peer's bad values. Searching says that it has yet to find them all.

@@ -44,7 +44,7 @@ func checkAccount(record []op) error {
 	writes, log, logRead := map[string]*write{}, "", false
 	for i := range record {
 		o := &record[i]
-		if o.is("TRYAGAIN") && *earlierRelease == "" {
+		if o.is("TRYAGAIN") {
 			return fmt.Errorf("a refusal that libraries send again by themselves: %v", o)
 		}
 		if want := misuse(o.args); want != "" && o.final() && !o.is(want) {

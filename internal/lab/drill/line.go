@@ -87,7 +87,7 @@ func (l *line) insist(request []byte) (string, error) {
 const retryPause = 10 * time.Millisecond
 
 func retryable[Reply string | []byte](reply Reply) bool {
-	return reply[0] == '-' && (strings.HasPrefix(string(reply), "-UNAVAILABLE") || strings.HasPrefix(string(reply), "-TRYAGAIN") ||
+	return reply[0] == '-' && (strings.HasPrefix(string(reply), "-UNAVAILABLE") ||
 		strings.HasPrefix(string(reply), "-INDOUBT") || strings.HasPrefix(string(reply), "-MOVED"))
 }
 

@@ -97,7 +97,7 @@ func (a *account) command(op *Op) []string {
 }
 
 var outcomeOfError = map[string]Outcome{
-	"UNAVAILABLE": TryAgain, "TRYAGAIN": TryAgain, "MOVED": Moved, "NOSPACE": NoSpace, "INDOUBT": InDoubt, "REFUSED": Refused, "HELD": Refused, "IDERASED": Erased,
+	"UNAVAILABLE": TryAgain, "MOVED": Moved, "NOSPACE": NoSpace, "INDOUBT": InDoubt, "REFUSED": Refused, "HELD": Refused, "IDERASED": Erased,
 }
 
 func (a *account) interpret(op *Op, reply any) {

@@ -32,7 +32,7 @@ type Config struct {
 	// Follows adds to each chain a reader of its change feed, and a player who is erased now and
 	// then. The feed must keep the whole run, and no other Probe may have the same Run.
 	Follows bool
-	// SharesIDs has another hash tag of each account's slot use some of its request IDs. That needs format 9.
+	// SharesIDs has another hash tag of each account's slot use some of its request IDs.
 	SharesIDs bool
 	// Only, if set, has the chains to work on. The record numbers them by their place in it, so it rules out Follows.
 	Only view.Layout

@@ -36,7 +36,7 @@ type world struct {
 	relapsed bool
 	// forgetsGaps has the nodes told of no gap, as if the chains had restarted many times since.
 	forgetsGaps bool
-	// pairsFrom is when promises may begin to stand, as after `picket upgrade`.
+	// pairsFrom is when promises may begin to stand.
 	pairsFrom time.Duration
 	work      work
 }

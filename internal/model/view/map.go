@@ -77,7 +77,7 @@ type Assignment struct {
 	Fallback bool `json:"fallback,omitempty"`
 	// Gaps tell a node whether its copy has entries that the chain lacks (C5).
 	Gaps []Gap `json:"gaps,omitempty"`
-	// Stays tell of the members that C3 has kept, until a view has opened with them (D4). The release before format 9 passes over them.
+	// Stays tell of the members that C3 has kept, until a view has opened with them (D4).
 	Stays []Stay `json:"stays,omitempty"`
 	// Forked says that a position in a view before this one may name two different entries, so such a log cannot be continued (M5).
 	Forked Number `json:"forked,omitempty"`

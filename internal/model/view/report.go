@@ -56,7 +56,7 @@ type NodeReport struct {
 	Stored  []ChainID            `json:"stored,omitempty"`
 	Damaged []ChainID            `json:"damaged,omitempty"`
 	Tips    map[ChainID]Position `json:"tips,omitempty"`
-	// Sure says how far each damaged log is known to have committed (C5). The release before format 9 leaves it out, and passes over it.
+	// Sure says how far each damaged log is known to have committed (C5).
 	Sure map[ChainID]Position `json:"sure,omitempty"`
 	// Tenures has the last in each log that the node started with, where no replica's Report has it (M5).
 	Tenures map[ChainID]Tenure `json:"tenures,omitempty"`

@@ -43,11 +43,11 @@ type ArbiterRequest struct {
 	Knows view.History `json:"knows,omitzero"`
 	// Lease is how long the promises are to last (L7).
 	Lease time.Duration `json:"lease,omitempty"`
-	// PackedViews takes the place of Views from format 9 on. It has each one's chain and number, as varints.
+	// PackedViews takes the place of Views on the wire. It has each one's chain and number, as varints.
 	PackedViews []byte `json:"packed_views,omitempty"`
 }
 
-// Packed returns the same request, in the form of format 9.
+// Packed returns the same request, with PackedViews.
 func (r ArbiterRequest) Packed() ArbiterRequest {
 	r.PackedViews = make([]byte, 0, 4*len(r.Views))
 	for _, v := range r.Views {

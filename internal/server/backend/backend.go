@@ -4,7 +4,6 @@ package backend
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -128,18 +127,6 @@ type Node struct {
 	Backend
 	Name    string
 	Started time.Time
-	// FolderFormat returns the level that the node's folder is marked with. It may be nil.
-	FolderFormat func() format.Level
-}
-
-// Format returns the cluster's level. Until a manager has said, that is the folder's, or 0.
-func (n *Node) Format() format.Level {
-	if m := n.Map(); m != nil {
-		return cmp.Or(m.Settings.Format, format.Known.Newest) // A cluster that awaits picket init will start at the newest.
-	} else if n.FolderFormat != nil {
-		return n.FolderFormat()
-	}
-	return 0
 }
 
 // Timing returns the cluster's waits. It takes no lock.

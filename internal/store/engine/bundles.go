@@ -12,7 +12,7 @@ import (
 )
 
 // A bundle is one row of Pebble's that has the empty fields of many keys of kv.SpaceTimed. Pebble's costs go by
-// the row, and nearly every write brings a request ID. Only a folder of format 9 has bundles.
+// the row, and nearly every write brings a request ID. Before format 9 each ID was a row.
 //
 //	key:    'i' chain, and then as a row's key: 0xff, its last ID, its first ID
 //	value:  a whole record, with a field for each ID, whose name leaves out the period

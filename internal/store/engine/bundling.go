@@ -14,7 +14,7 @@ type newBundle struct {
 }
 
 // Bundle takes the change to a key if that is a usual request ID, and reports whether it did. The key must be above
-// every key of kv.SpaceTimed that the tables and the Batch have, and the folder must be of format 9. The Batch keeps the key.
+// every key of kv.SpaceTimed that the tables and the Batch have. The Batch keeps the key.
 func (b *Batch) Bundle(key []byte, delta record.Record) bool {
 	field := delta.Fields()
 	if !isID(key) || !field.Next() || field.Deleted || len(field.Name) > 0 || len(field.Value) > maxBundledValue {

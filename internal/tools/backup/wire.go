@@ -67,5 +67,4 @@ var (
 	errGone      = operator.ErrGone
 	final        = operator.Final
 	isFinal      = operator.IsFinal
-	errUnknown   = operator.ErrUnknown
 )
