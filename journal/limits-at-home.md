@@ -14,7 +14,16 @@ Six claims on one connection all passed, and the player had six hats (measured, 
 All but the last were only reasoned. The outbox already records the fact. A take that both checks and fills a key looks there for transfers that may add to that key, by goods, a refund or a ledger line.
 If its steps pass now but not with those, it is put off as an erasure is: the node waits and tries again, and the ID stays unused. Of the six claims, one is now `DONE` and five are `REFUSED`.
 
-**What it costs.** Other transfers pay one loop over their own steps. A guarded one reads the chain's outbox, and parses the parcels that name its key. The outbox is short unless a chain is down.
+**What it costs.** Other transfers pay one loop over their own steps. A guarded one reads the chain's outbox, and parses the parcels that name its key. The outbox is short unless a chain is down, and then [that is too slow](bugs/limit_reads_long_outbox.md).
 
 **What it leaves.** A TXN, and a transfer's away half, do not look at the outbox. So a limit holds only if every way of getting the item goes through one home, or through TXNs alone.
 Only the two ends are tried, none and all of the pending goods, so `NE` can still be passed on the way.
+A head of `e1856781` checks nothing, so the limit holds once every node runs this release.
+
+**Independent testing,** on real processes. No limit was passed, and every wallet was right:
+
+- Pipelines of up to 40 claims through each of seven nodes, with and without `NOWAIT` and a further payee. A later write on the connection never passed a claim that waited.
+- 18,000 claims of 1,500 players, while heads were killed or frozen and chains split and merged. Another 4,400 went through a node of `e1856781`.
+- A drop as home, with a cap on its takings: 3,000 of 5,120 claims were done, exactly the cap, in 3.7 s against 3.1 with none.
+
+Claims that are all refunded go in single file, with pauses that double. On a drop that is sold out, six in one pipeline took 0.36 s, and from the eighth on they got `UNAVAILABLE`.

@@ -66,6 +66,17 @@ protobuf frames for all but views, and the judging of commands that know no move
 Old folders are still written by the real releases, built from the history, and not kept as samples. A sample would save a build for each format,
 but it would hold its managers' addresses and its deadlines, and would be a copy to the rules that look for copies (reasoned, not tried).
 
+**Independent testing.** No reader of stored bytes went. A node of `e1856781` at format 10 uses an old form only until it has its map: protobuf frames, which are still read, and `INDOUBT` for a refusal.
+
+| A cluster of format 8, and one of 9 | Seen |
+|---|---|
+| On `e1856781`, with a node rolled to this release | The node exited, naming the step. It rejoined on `e1856781`, whose `picket upgrade` then worked |
+| The same, with the managers rolled | Once two of the three were new, the cluster rose to 10 unasked, and served at each step |
+| On its own release, with a node and a manager rolled | Both exited, and the chains served. Format 8's refusal named no step, and none named `e1856781`. Both are mended |
+| Restarted whole with a node and a manager absent | It rose to 10, and waited for the node as any restart does. The two rejoined on `e1856781` or on this release, and exited on `07516e4a` |
+
+The model test of bundled IDs had relied on format 8 for its first rows, and now makes them on purpose. Six hand-made faults in the write-back were each caught by the tests that were staged anew.
+
 ## Trying an upgrade
 
 Releases up to `622ca45` have no format levels, so their data moves by backup and restore. For the later ones, this
