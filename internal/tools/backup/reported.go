@@ -73,7 +73,7 @@ func (h *tagHistory) keepListings(ctx context.Context, c *cluster) error {
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
+	if err := group.Wait(); err != nil && !errors.Is(err, errUnknown(actKeepListings)) { // A head of the release before keeps none.
 		return fmt.Errorf("noting them in their slots, for a later restore of this player's chain: %w", err)
 	}
 	return nil
@@ -86,6 +86,9 @@ func (c *cluster) sendReports(ctx context.Context, id view.ChainID, reports kv.B
 	chunks, err := inChunks(reports)
 	for i := 0; err == nil && i < len(chunks); i++ {
 		_, err = c.askHead(ctx, request{Action: actReport, Chain: id}, chunks[i])
+	}
+	if errors.Is(err, errUnknown(actReport)) { // A head of format 8 keeps none, and its cluster is still being upgraded.
+		return nil
 	}
 	return err
 }

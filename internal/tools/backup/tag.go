@@ -133,14 +133,17 @@ func RestoreTag(ctx context.Context, options Options, location, key string) (*Me
 	return &h.Mended, nil
 }
 
-// checkNotErased takes the tag's tombstone at the cut. If no head answers a check that may be partial,
-// the logs that were read must do.
+// checkNotErased takes the tag's tombstone at the cut. If the head is of a release that cannot be asked, the logs that were read must do.
+// So they must for a check that may be partial, if no head answers.
 func (h *tagHistory) checkNotErased(ctx context.Context, c *cluster, tombstone kv.Batch) error {
 	err := c.tellOwner(ctx, request{Action: actCheckTag, Slot: command.SlotOfTag(h.tag), Tag: h.tag}, tombstone)
-	if err == nil || isFinal(err) || ctx.Err() != nil || !c.DryRun || !c.Partial {
+	switch {
+	case errors.Is(err, errUnknown(actCheckTag)):
+	case err != nil && !isFinal(err) && ctx.Err() == nil && c.DryRun && c.Partial:
+		h.Unlisted = errors.Join(h.Unlisted, fmt.Errorf("its chain could not be asked whether the player has been erased: %w", err))
+	default:
 		return err
 	}
-	h.Unlisted = errors.Join(h.Unlisted, fmt.Errorf("its chain could not be asked whether the player has been erased: %w", err))
 	if err := command.CheckNotErased(h.excerpt.State(), h.tag, tombstone); err != nil && h.Settings.Cluster == c.settings.Cluster {
 		return final(err)
 	}

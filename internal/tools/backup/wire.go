@@ -67,4 +67,5 @@ var (
 	errGone      = operator.ErrGone
 	final        = operator.Final
 	isFinal      = operator.IsFinal
+	errUnknown   = operator.ErrUnknown
 )
