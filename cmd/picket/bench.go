@@ -9,6 +9,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -67,8 +69,9 @@ type benchRunCommand struct {
 	Timeout  time.Duration `group:"Connections" default:"2s" help:"Give up on a connection that owes a reply and is silent for this long."`
 	Patience time.Duration `group:"Connections" default:"1m" help:"Give up loading or checking after this long without progress."`
 
-	Part    string `group:"Many machines" placeholder:"I/N" xor:"parts,then" help:"Be part I, counted from 0, of N that share --seed, --rate and --players."`
-	StartAt int64  `group:"Many machines" placeholder:"UNIX-SECONDS" help:"After loading, start the warm-up at this time."`
+	Part      string `group:"Many machines" placeholder:"I/N" xor:"parts,then" help:"Be part I, counted from 0, of N that share --seed, --rate and --players."`
+	StartAt   int64  `group:"Many machines" placeholder:"UNIX-SECONDS" xor:"start" help:"After loading, start the warm-up at this time."`
+	StartFile string `group:"Many machines" placeholder:"FILE" xor:"start" help:"After loading, create this file empty. Once it holds a time to come, in Unix seconds, start the warm-up then."`
 	// OwnChains kept 96% of linear growth from 10 machines to 200, where reading near kept 43% at 100 (journal/scaling.md).
 	// It is off since an application has to be built that way. Turn it on if each of your back ends serves only some chains' players.
 	OwnChains bool `group:"Many machines" xor:"own" help:"Give each part the players of its own share of the chains."`
@@ -215,6 +218,9 @@ func (b *benchRunCommand) dial(ctx context.Context, clients int) (*wire.Store, e
 }
 
 func (b *benchRunCommand) awaitStart(ctx context.Context) error {
+	if b.StartFile != "" {
+		return awaitTimeInFile(ctx, b.StartFile)
+	}
 	if b.StartAt == 0 {
 		return nil
 	}
@@ -223,6 +229,24 @@ func (b *benchRunCommand) awaitStart(ctx context.Context) error {
 		return fmt.Errorf("loading ended %v after --start-at; allow it more time, and use a new --seed", -left.Round(time.Millisecond))
 	}
 	wait.Sleep(ctx, left)
+	return ctx.Err()
+}
+
+// awaitTimeInFile empties a file, and returns at the time that is then written there. It passes over a time that has
+// gone by, since giving up would waste the loading, and starting late would spoil the run.
+func awaitTimeInFile(ctx context.Context, name string) error {
+	if err := os.WriteFile(name, nil, 0o644); err != nil {
+		return fmt.Errorf("--start-file: %w", err)
+	}
+	for ctx.Err() == nil {
+		text, _ := os.ReadFile(name) // it may be missing for a moment, while it is replaced
+		seconds, _ := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+		if left := time.Until(time.Unix(seconds, 0)); left > 0 {
+			wait.Sleep(ctx, left)
+			break
+		}
+		wait.Sleep(ctx, 100*time.Millisecond)
+	}
 	return ctx.Err()
 }
 

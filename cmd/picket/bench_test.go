@@ -1,8 +1,13 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -28,4 +33,31 @@ func TestOnlyABenchThatDescribesNoLoadIsFittedToALaptop(t *testing.T) {
 	if t.Setenv("PICKET_RATE", "625000"); !describes("") {
 		t.Error("PICKET_RATE was ignored")
 	}
+}
+
+func TestALoadedBenchStartsAtTheFirstFutureTimeInItsStartFile(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "start")
+	synctest.Test(t, func(t *testing.T) {
+		write := func(when time.Time) {
+			if err := os.WriteFile(file, []byte(strconv.FormatInt(when.Unix(), 10)+"\n"), 0o644); err != nil {
+				t.Fatal(err)
+			}
+		}
+		write(time.Now().Add(time.Second)) // left by an earlier run
+		started := make(chan time.Time, 1)
+		go func() {
+			if err := (&benchRunCommand{StartFile: file}).awaitStart(t.Context()); err != nil {
+				t.Error(err)
+			}
+			started <- time.Now()
+		}()
+		time.Sleep(time.Minute)
+		write(time.Now().Add(-time.Second))
+		time.Sleep(time.Minute)
+		want := time.Now().Add(time.Minute)
+		write(want)
+		if got := <-started; !got.Equal(want) {
+			t.Errorf("it started at %v, and not at %v", got, want)
+		}
+	})
 }
