@@ -20,3 +20,18 @@ func TestEachPartKeepsToItsCell(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartSpreadsItsPlayersEvenlyOverItsCell(t *testing.T) {
+	const first, pieces, slotsInEach, inEach = 1332, 12, 37, 1000
+	c := DefaultConfig()
+	c.Seed, c.Players, c.Parts, c.OwnCell = 1, 111*pieces*inEach, 111, true
+	c.Cells = [][]view.Range{{{First: first, Last: first + pieces*slotsInEach - 1}}, {{First: 0, Last: 0}}}
+	var counts [pieces]int
+	players := newPlayers(c, oneChain{})
+	for i := range players {
+		counts[(players[i].Slot-first)/slotsInEach]++
+	}
+	if slices.Max(counts[:]) > inEach*112/100 {
+		t.Errorf("equal pieces of the cell have %v players", counts)
+	}
+}

@@ -54,8 +54,9 @@ func newPlayers(c Config, store Store) []Player {
 		p := &players[i]
 		p.number = i*c.Parts + c.Part
 		p.setTag(fmt.Sprintf("{p%x:%d}", c.Seed, p.number), store)
-		for try := 0; !c.mayHave(p, store); try++ {
-			p.setTag(fmt.Sprintf("{p%x:%d.%d}", c.Seed, p.number, try), store)
+		// The suffix is random since a slot is a CRC: counting up would favour some of the allowed slots.
+		for !c.mayHave(p, store) {
+			p.setTag(fmt.Sprintf("{p%x:%d.%x}", c.Seed, p.number, random.Uint32()), store)
 		}
 		p.opening = 1000 + random.Int64N(19_000)
 		p.ownedItems = min(logNormal(c.InventoryMedian, inventorySpread, p.number, math.Phi), c.InventoryMax)
