@@ -50,12 +50,13 @@ type Feed struct {
 	raw, moves bool
 	users      bool
 	nextMove   bool
+	details    bool
 	keys       *acl.Keys // that the reader may see
 	// stamp is in each cursor, and ties it to one chain of one cluster.
 	stamp uint32
 }
 
-// ParseFeed parses what follows the name in: PICKET FEED chain OLDEST|NEWEST|cursor [COUNT n] [MOVES] [NEXTMOVE] [RAW] [USERS] [KEYS patterns]
+// ParseFeed parses what follows the name in: PICKET FEED chain OLDEST|NEWEST|cursor [COUNT n] [MOVES] [NEXTMOVE [DETAILS]] [RAW] [USERS] [KEYS patterns]
 // There must be at least the first two words.
 func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 	id, ok := parseInt(args[0])
@@ -88,6 +89,8 @@ func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 			f.moves = true
 		case Is(options[0], "nextmove"):
 			f.nextMove = true
+		case Is(options[0], "details") && f.nextMove:
+			f.details = true
 		case Is(options[0], "users"):
 			f.users = true
 		case Is(options[0], "keys") && len(options) > 1 && len(options[1]) <= acl.MaxRules && f.keys == nil:
@@ -226,19 +229,12 @@ func (f Feed) appendEntry(out []byte, e kv.Entry) (_ []byte, any bool) {
 }
 
 // readableChanges returns the Ops that a tenant may see. whole says that it has some, and that the entry changes no other key.
-//
-// Each call of an erasure that removes a key of the tenant's shows as the erasure, since the last call may remove none.
 func readableChanges(effects kv.Batch, keys *acl.Keys) (readable kv.Batch, whole bool) {
 	whole = true
-	var erased []byte // the list of IDs whose Clear shows as the erasure
 	for op := range effects.Ops() {
 		switch {
-		case op.Key[0] == kv.SpaceIDList && op.Kind == kv.Clear && (readable != nil || ownsTag(keys, op.Key[1:], acl.Read)):
+		case op.Key[0] == kv.SpaceIDList && op.Kind == kv.Clear && keys.MayReadInTag(op.Key[1:]): // It shows as the tag's erasure.
 			readable.Add(op)
-			erased = op.Key
-		case op.Key[0] == kv.SpaceTombstone && erased == nil && readable != nil && !kv.IsRestoreStep(effects):
-			erased = appendIDListKey(nil, tagOf(readable.First().Key).name)
-			readable.Add(kv.Op{Kind: kv.Clear, Key: erased})
 		case op.Key[0] == kv.SpaceData && keys.Allow(op.Key[keyPrefixLen:], acl.Read):
 			readable.Add(op)
 		case op.Key[0] == kv.SpaceData:

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -72,10 +71,7 @@ func TestASaleEndsAlikeFromEveryStage(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			if err := FinishTransfers(exported.state, exported.state.Apply, kv.Turn{Format: format.Nine}, unsettled); err != nil {
-				t.Fatal(err)
-			}
-			exported.wantSale(outcome == "+DONE")
+			exported.wantSaleAccountedFor(unsettled)
 			restored.state.Apply(append(rows, posts.Rows(0)...))
 			for _, d := range []*db{d, restored} {
 				for _, p := range d.pending() {
@@ -159,12 +155,6 @@ func TestATradeThatCouldNotEndDoesNotStart(t *testing.T) {
 	} {
 		newDB(t).want("SET {a}c 100", "+OK", start+steps, said(err), "GET {a}c", `"100"`)
 	}
-	d := newDB(t)
-	d.format = format.Nine - 1
-	for _, steps := range []string{"4 GIVE {a}c {c}c 1", "3 SPEND {a}c 1", "4 HSPEND {b}h f 1", "5 HMOVE {b}h {a}h f v", "6 HGIVE {b}h {a}h f 1 PRUNE"} {
-		d.want(start+steps, said(OfAttempt(errNeedsNine)))
-	}
-	d.want("TXN {a} id 3 SPEND {a}c 1", said(OfAttempt(errNeedsNine)), "OUTCOME {a} id", "nil($-1)")
 }
 
 func TestAPayeeIsCheckedAsTheAwayHalfIs(t *testing.T) {
@@ -180,7 +170,7 @@ func TestAPayeeIsCheckedAsTheAwayHalfIs(t *testing.T) {
 			t.Errorf("%s: %v", rules, err)
 		}
 	}
-	d, smith := newDB(t), SlotOfTag([]byte("smith"))
-	d.state.Apply(BlindSpotRows([]BlindSpot{{Home: view.EvenSlots(0, 1), Away: view.Range{First: smith, Last: smith}}}))
+	d := newDB(t)
+	d.state.Apply(BlindSpotRows([]view.Range{view.EvenSlots(0, 1)}))
 	d.want(sale, said(errBlindSpot))
 }

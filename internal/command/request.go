@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -20,7 +19,6 @@ import (
 // and reusing one saves every allocation. It must not be copied, and is not safe for concurrent use.
 type Request struct {
 	slot      view.Slot
-	needsNine bool
 	hasScript bool
 	unbound   bool     // see Unbound
 	excused   bool     // it has been put off for visiting too many members: see runWhenOverdue
@@ -41,8 +39,9 @@ type Request struct {
 	plain plain // the body, if the request is one command
 	txn   txn   // the body, if the request is a TXN
 
-	putOff error
-	hasher hash.Hash
+	putOff  error
+	overdue bool // see Overdue
+	hasher  hash.Hash
 }
 
 // call is a command with its arguments, the name left out.
@@ -68,7 +67,7 @@ func (r *Request) Parse(args [][]byte) error {
 	r.keys, r.arena, r.plain, r.txn.steps = r.keys[:0], r.arena[:0], plain{}, r.txn.steps[:0]
 
 	r.words, r.body, r.sink, r.excused, r.seed = len(args), nil, nil, false, rand.Uint64()
-	r.slot, r.sources, r.needsNine, r.hasScript = 0, r.sources[:0], false, false // A script may have no key.
+	r.slot, r.sources, r.hasScript = 0, r.sources[:0], false // A script may have no key.
 	r.user, r.unbound = nil, false
 	size := 0
 	for _, arg := range args {
@@ -205,13 +204,19 @@ func (r *Request) read(state kv.Reader, turn *kv.Turn, clock kv.Clock, p Protoco
 	if turn != nil {
 		x.turn, x.workLimit = *turn, maxWork
 	}
-	if r.unbound {
-		out = AppendError(out, ErrUnbound.Error())
-	} else if clock != nil && x.seesStranded(r, clock.Stranded()) {
-		out = AppendError(out, errStranded.Error())
+	var refusal error
+	// A head knows whether anything is due. A read with no clock is the program's own, and sees all that is stored.
+	if x.reading = clock != nil || x.turn.Overdue || x.turn.Doubt != (kv.Doubt{}); r.unbound {
+		refusal = ErrUnbound
+	} else if x.reading {
+		refusal = x.anyOverdue(r)
+	}
+	if refusal != nil {
+		out = AppendError(out, refusal.Error())
 	} else {
 		out = r.body.run(x, p, out)
 	}
+	r.overdue = x.metOverdue
 	x.state, x.clock, x.turn.Watches = nil, nil, nil
 	return out
 }
@@ -238,7 +243,7 @@ func (r *Request) Execute(state kv.Reader, turn kv.Turn, p Protocol, out []byte)
 	if r.IsWrite() {
 		effects, reply = r.write(state, turn, p, out)
 	} else {
-		reply = r.read(state, &turn, nil, p, out)
+		effects, reply = r.readAtHead(state, turn, p, out)
 	}
 	if turn.Budget.Spent() {
 		r.putOff = nil
@@ -258,7 +263,7 @@ func (r *Request) write(state kv.Reader, turn kv.Turn, p Protocol, out []byte) (
 	if x.err == ErrTransferPending && r.putOff == nil {
 		r.putOff = x.err
 	}
-	if turn.Format >= format.Nine && r.putOff == nil && !r.isWatch() { // Otherwise the effects are only expiry's.
+	if r.putOff == nil && !r.isWatch() { // Otherwise the effects are only expiry's.
 		x.signature = r.signature()
 	}
 	return x.finishWrite(), out

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
@@ -51,19 +50,10 @@ func (x *execution) scopeSize(c *claim) int {
 	return overhead + len(c.receiptKey) + 2*len(x.user.Keys().String())
 }
 
-// cannotKeepScope reports whether a release of format 8 may yet read the rows, and would take a scope for a receipt.
-func (x *execution) cannotKeepScope() bool {
-	return x.user.Keys() != nil && x.turn.Format < format.Nine
-}
-
 // concerns reports whether a use of the claim's ID with other steps has spent the ID for the claim.
 func (x *execution) concerns(c *claim, u use) bool {
-	return c.isSpentBy(x.scopeOf(c.receiptKey, u), x.user.Keys())
-}
-
-// isSpentBy takes the scope of an earlier use by one of the claim's owners, and the scope of the claim's user.
-func (c *claim) isSpentBy(earlier, own *acl.Keys) bool {
-	return earlier == nil || c.namesWritable(earlier) || earlier.String() == own.String()
+	scope := x.scopeOf(c.receiptKey, u)
+	return scope == nil || c.namesWritable(scope) || scope.String() == x.user.Keys().String()
 }
 
 func (c *claim) namesWritable(scope *acl.Keys) bool {

@@ -37,10 +37,8 @@ func (n *node) onMap(m *view.Map) error {
 	}
 	c := n.cluster.Load()
 	if c == nil {
-		if n.session.LostFolder() { // Once the folder is claimed, no manager would say so again.
-			if err := n.server.StandInForAll(); err != nil {
-				return err
-			}
+		if err := n.inheritScans(m); err != nil {
+			return err
 		}
 		if err := n.store.Claim(m.Settings.Cluster, n.Info.Name); err != nil {
 			return err
@@ -51,7 +49,6 @@ func (n *node) onMap(m *view.Map) error {
 	defer c.assigning.Unlock()
 	c.chains.grow(len(m.Chains))
 	c.changeMap(func(old *view.Map) *view.Map { return m.WithReleased(old.Released()...) })
-	c.mesh.SetFormat(m.Settings.Format)
 	if c.assigned != nil && c.assigned.Settings != m.Settings {
 		c.assigned = nil // The settings concern every chain.
 	}
@@ -126,8 +123,8 @@ func (n *node) join(m *view.Map) *cluster {
 	for id, entry := range m.Chains {
 		c.chains.noteEntry(view.ChainID(id), entry)
 	}
-	memo := n.recallJump() // before any replica hears a peer
-	n.background(func() { n.keepJump(memo) })
+	last := n.recallTime() // before any replica hears a peer
+	n.background(func() { n.keepTime(last) })
 	for _, id := range c.found {
 		c.chains.grow(int(id) + 1) // The first map may come from a manager that is behind.
 		n.startReplica(c, id, m.Settings)

@@ -1,17 +1,14 @@
 package server
 
 import (
-	"net"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
-	"github.com/tallow-arcade/picket/internal/server/redis"
 )
 
 // refused is the start of a refusal that no client library sends again by itself.
@@ -49,91 +46,40 @@ func TestARefusalHasNoEffectAndIsForgotten(t *testing.T) {
 	}
 }
 
-func TestTheWordForARefusalChangesWithTheFormat(t *testing.T) {
-	const reason = " the chain is missing a member and the manager has no majority"
-	for _, test := range []struct {
-		head, own               format.Level // as the head has heard, and the client's node
-		greeting, plain, withID string
-	}{
-		{8, 8, "PING", "-UNAVAILABLE", "-INDOUBT"},
-		{9, 8, "PING", "-UNAVAILABLE", "-INDOUBT"},
-		{8, 8, "PICKET CLUSTER", "-TRYAGAIN", "-TRYAGAIN"},
-		{9, 8, "PICKET CLUSTER", "-TRYAGAIN", "-TRYAGAIN"},
-		{8, 9, "PING", "-UNAVAILABLE", "-UNAVAILABLE"},
-		{9, 9, "PICKET CLUSTER", "-UNAVAILABLE", "-UNAVAILABLE"},
-	} {
+func TestEveryCallerHearsOneWordForARefusal(t *testing.T) {
+	const refusal = "-UNAVAILABLE the chain is missing a member and the manager has no majority"
+	for _, greeting := range []string{"PING", "PICKET CLUSTER"} {
 		eachRoute(t, func(t *testing.T, c *cluster, node string) {
 			c.tell("a")
-			c.nodes["a"].Map().Settings.Format = test.head
-			c.nodes[node].Map().Settings.Format = test.own
 			c.chains[0].refusal = chain.ErrNoMajority
-			client := c.connect(node).send(test.greeting).want("...")
-			client.send("INCR b", "TXN b id 2 INCR b", claim("id", "swords")).want(test.plain+reason, test.withID+reason, test.withID+reason)
+			client := c.connect(node).send(greeting).want("...")
+			client.send("INCR b", "TXN b id 2 INCR b", claim("id", "swords")).want(refusal, refusal, refusal)
 		})
 	}
 }
 
-// A node of format 8 passes the word on to its client, and keeps its lanes in order only on TRYAGAIN.
-func TestAnotherNodeHearsTryAgainUntilTheUpgrade(t *testing.T) {
-	for level, word := range map[format.Level]string{8: "-TRYAGAIN ...", 9: refused} {
-		simulate(t, func(t *testing.T, c *cluster) {
-			c.nodes["a"].Map().Settings.Format = level
-			socket, _ := c.nodes["d"].DialForward(t.Context(), "a")
-			link, f := newClient(t, socket).send("HELLO 2").want("*..."), c.chains[0]
-			link.send("SET b 1 PX 1").want(":1", "+OK")
-			time.Sleep(time.Second)
-			f.doubtsClock.Store(true)
-			f.locked(func() { f.refusal = chain.ErrNoMajority })
-			link.send("TXN b id 2 INCR b").want(":2", word).send("TTL b").want(":3", word)
-			c.nodes["a"].known.Store(nil)
-			link.send("GET b").want(":4", "-TRYAGAIN ...")
-		})
-	}
-}
-
-func TestANodeWithNoMapGoesByItsFoldersFormat(t *testing.T) {
-	for level, word := range map[format.Level]string{0: "-INDOUBT", 8: "-INDOUBT", 9: "-UNAVAILABLE"} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newCluster(t, Options{FolderFormat: func() format.Level { return level }})
-			c.nodes["a"].known.Store(nil)
-			client := c.connect("a").send("TXN b id 2 INCR b", "MULTI", longSave, "EXEC")
-			client.want(word+" this node...", "+OK", "+QUEUED", refused)
-			c.tell("a")
-			client.send("GET b", "SET b 3").want("$-1", "+OK")
-		})
-	}
-}
-
-func TestASlotStaysMovedUntilItIsThisNodesAgain(t *testing.T) {
+func TestAnotherNodeIsRefusedAsAClientIs(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
-		const moved = "-MOVED 3300 b:7000"
-		client := c.connect("a").send("CLUSTER SLOTS").want("*2...")
-		c.chains[0].setMembers("b", "c", "a")
-		c.tell("a")
-		client.send("SET b 1").want(moved)
-		for _, pause := range []time.Duration{0, redis.MovedEvery, time.Hour} {
-			time.Sleep(pause)
-			client.send("GET b", longSave, "SET f 1", "MULTI", "SET b 2", "EXEC").want(moved, moved, "+OK", "+OK", moved, "-EXECABORT...")
-		}
-		c.connect("a").send("GET b").want("$-1")
-		c.chains[0].setMembers("a", "b", "c")
-		c.tell("a")
-		client.send("SET b 4", "GET b").want("+OK", "$1 4")
+		socket, _ := c.nodes["d"].DialForward(t.Context(), "a")
+		link, f := newClient(t, socket).send("HELLO 2").want("*..."), c.chains[0]
+		link.send("SET b 1 PX 1").want(":1", "+OK")
+		time.Sleep(time.Second)
+		f.doubtsClock.Store(true)
+		f.locked(func() { f.refusal = chain.ErrNoMajority })
+		link.send("TXN b id 2 INCR b").want(":2", refused).send("TTL b").want(":3", refused)
+		c.nodes["a"].known.Store(nil)
+		link.send("GET b").want(":4", refused)
 	})
 }
 
-func TestAMovedReadIsServedOnceTheNodeIsAMemberUnlessAWriteWasMovedToo(t *testing.T) {
-	for between, want := range map[string]string{"GET b": "$-1", "SET b 1": "-MOVED..."} {
-		simulate(t, func(t *testing.T, c *cluster) {
-			client := c.connect("a").send("CLUSTER SLOTS").want("*2...")
-			c.chains[0].setMembers("b", "c")
-			c.tell("a")
-			client.send("GET b").want("-MOVED...").send(between).want("-MOVED...")
-			c.chains[0].setMembers("b", "c", "a")
-			c.tell("a")
-			client.send("GET b").want(want)
-		})
-	}
+func TestANodeWithNoMapRefuses(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.nodes["a"].known.Store(nil)
+		client := c.connect("a").send("TXN b id 2 INCR b", "EVAL return 1 b", "MULTI", longSave, "EXEC")
+		client.want("-UNAVAILABLE this node...", "-UNAVAILABLE this node...", "+OK", "+QUEUED", refused)
+		c.tell("a")
+		client.send("GET b", "SET b 3").want("$-1", "+OK")
+	})
 }
 
 func TestNoDirectWritePassesOneThatIsMoved(t *testing.T) {
@@ -190,26 +136,6 @@ func TestAReadIsNotTriedAgainOnceAWriteBehindItMayHaveRun(t *testing.T) {
 		a.cut(true)
 		client.want("-INDOUBT...", refused, "-INDOUBT...", refused)
 		client.send("SET b 3").want("+OK")
-	})
-}
-
-// valkey-glide and Lettuce keep one list of replicas for each master, so they read a chain from members of its head's other chains.
-// No fresh map would change that, and a MOVED that stayed would double those reads for as long as the connection lives.
-func TestAReplicaServesTheReadsOfAllItsMastersChains(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		socket, theirs := net.Pipe()
-		go c.nodes["d"].server.serve(theirs, view.ReplicaPort)
-		client := newClient(t, socket).send("READONLY").want("+OK")
-		client.send("GET b").want("-MOVED...").send("GET b").want("-MOVED...")
-
-		c.chains[1].setMembers("a", "d")
-		c.tell("a", "b", "c", "d")
-		for range 2 * redis.MovedAfter {
-			time.Sleep(redis.MovedEvery)
-			client.send("GET b").want("$-1")
-		}
-		client.send("SET b 1", "GET b").want("-MOVED...", "-MOVED...")
-		c.connect("d").send("READONLY").want("+OK").send("GET b").want("-MOVED...") // It has taken the node for a master.
 	})
 }
 

@@ -28,7 +28,10 @@ func roomyStore(t *testing.T, disk vfs.FS) *testStore {
 
 // coldStore is a roomyStore whose chain 1 has these effects in its tables, and nothing in memory.
 func coldStore(t *testing.T, ops ...kv.Op) (*testStore, *vfs.MemFS) {
-	disk := vfs.NewCrashableMem()
+	return coldStoreOn(t, vfs.NewMem(), ops...) // A disk that can crash copies the whole log at each sync.
+}
+
+func coldStoreOn(t *testing.T, disk *vfs.MemFS, ops ...kv.Op) (*testStore, *vfs.MemFS) {
 	s := open(t, testOptions(disk))
 	s.commit(1, entry(1, ops...))
 	must(t, s.Close())
@@ -53,6 +56,11 @@ func (s *testStore) misses(c view.ChainID, key string) bool {
 	defer r.Close()
 	observe(r, []byte(key), nil)
 	return r.Missed()
+}
+
+// mustBeRead is a change that may take a key's last field, so that a write-back has to read the key if it is cold.
+func mustBeRead(key string) kv.Op {
+	return kv.Op{Kind: kv.Delete, Key: []byte(key), Field: []byte("f")}
 }
 
 // stallWriteBack starts a write-back, and returns once it has only so many keys
@@ -81,11 +89,11 @@ func TestFillLosesToApply(t *testing.T) {
 		s, _ := coldStore(t, put("dk", "f", []byte("old")), put("dk", "g", noise(0, 100)))
 		key := []byte("dk")
 		r := s.Chain(1).Read(key, key)
-		s.commit(1, entry(2, put("dk", "f", []byte("new"))))
+		s.commit(1, entry(2, put("dk", "f", []byte("new")), mustBeRead("dz")))
 		finish := func() {}
 		switch stage {
 		case "being written back":
-			finish = s.stallWriteBack(1, 1)
+			finish = s.stallWriteBack(1, 2)
 			s.get(1, "dk", "g")
 		case "written back":
 			s.Chain(1).writeBack()
@@ -189,7 +197,7 @@ func smallKeys(bytes int) (ops []kv.Op) {
 func TestWarmLoadsSmallKeysUntilTheCacheIsFull(t *testing.T) {
 	t.Parallel()
 	ops := append([]kv.Op{put("dlarge", "", noise(0, blob.MaxInline+1))}, smallKeys(5*loadStepBytes/2)...)
-	s, disk := coldStore(t, ops...)
+	s, disk := coldStoreOn(t, vfs.NewCrashableMem(), ops...)
 	if s.Chain(1).Warm() || !s.misses(1, "d0000") || !s.misses(1, "dabsent") {
 		t.Error("the chain is warm before Warm")
 	}
@@ -384,9 +392,9 @@ func TestValuesOutlastLaterReadsOfALargeReading(t *testing.T) {
 // The replay is long enough to write back on its way, and the power is cut again after it.
 func TestPowerCutAmidASplitWriteBack(t *testing.T) {
 	t.Parallel()
-	first := []kv.Op{put("dz", "", []byte("old")), put("t1", "", nil)}
-	s, disk := coldStore(t, first...)
-	s.get(1, "da", "") // Now only dz has to be read.
+	first := append(asRows("dz"), put("dz", "", []byte("old")), put("t1", "", nil))
+	s, disk := coldStoreOn(t, vfs.NewCrashableMem(), first...)
+	s.get(1, "da", "") // Now only dz, which has rows, has to be read.
 	log := []kv.Entry{entry(1, first...)}
 	log = append(log, entry(2, bulk("da", 1<<20)...))
 	for i := range maxCopyingBytes >> 20 {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -24,7 +23,6 @@ func withShortLog(t *testing.T, files vfs.FS) *testStore {
 	opts := testOptions(files)
 	opts.LogBytes = 64 << 10
 	s := open(t, opts)
-	must(t, s.RequireFormat(format.Ten))
 	return s
 }
 
@@ -87,26 +85,6 @@ func TestASumLetsAPeerThatIsFarBehindSupplyOnlyTheRightVersion(t *testing.T) {
 	}
 }
 
-func TestNoSumsAreOnFileWhileARollbackIsPossible(t *testing.T) {
-	t.Parallel()
-	files := vfs.NewMem()
-	s := open(t, testOptions(files))
-	s.commit(1, entry(1, replaced("dsave", noise(1, 400))...))
-	must(t, s.flush())
-	must(t, s.Close())
-	for _, table := range filesWith(t, files, "node/data/state", string(noise(1, 32))) {
-		flipIn(files, table, noise(1, 32))
-	}
-	s = open(t, testOptions(files))
-	defer s.Close()
-	if s.tryMend(group{}); len(s.engine.LostRecords(1)) != 1 {
-		t.Fatal("the key's sum is unknown")
-	}
-	if _, err := files.Stat("node/data/state.sums"); err == nil {
-		t.Error("the key's name is in a file that format 9 never removes")
-	}
-}
-
 func TestNoStaleKeyIsTakenFromPeersThatAreFarBehind(t *testing.T) {
 	t.Parallel()
 	var mended uint64
@@ -153,7 +131,6 @@ func TestATableThatIsLostWithItsListCostsOnlyTheKeysThatNeedIt(t *testing.T) {
 	t.Parallel()
 	files := vfs.NewMem()
 	s := open(t, testOptions(files))
-	must(t, s.RequireFormat(format.Ten))
 	log := []kv.Entry{entry(1),
 		entry(2, slices.Concat(replaced("d000", noise(1000, 100)), replaced("d050", noise(1001, 100)), replaced("d099", nil))...),
 		entry(3, append(replaced("d099", []byte("anew")), put("d050", "more", nil))...)}

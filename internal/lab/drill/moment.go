@@ -19,8 +19,8 @@ var moment = Drill{
 		r.stockShelf()
 		r.settle()
 		duringRemoval(r)
-		for _, act := range []func(*run){duringJoin, withDeposedHeadAlive, beforeRemoval, beforeAnyView, withOutsiderTold} {
-			r.settle()
+		for _, act := range []func(*run){duringJoin, withDeposedHeadAlive, beforeRemoval, beforeAnyView, withOutsiderTold, amidEveningOut} {
+			r.awaitEven()
 			act(r)
 		}
 	},
@@ -78,7 +78,7 @@ func withOutsiderTold(r *run) {
 	o := r.planOutage("a removal that one node heard of", victim)
 	live := r.shuffled(r.nodes().without(victim))
 	told := live[0]
-	r.setLanes(r.managers(), live, withheld)
+	r.withholdMaps(live)
 	r.kill(victim)
 	issued := r.await("the new views", func(s *control.Status) bool {
 		return len(chainsWhere(s, func(c control.ChainStatus) bool { return slices.Contains(c.Members, victim.Name) })) == 0
@@ -100,7 +100,7 @@ func withOutsiderTold(r *run) {
 	r.setLanes(r.managers(), live.without(told), blocked)
 	o.begin()
 	err := knowsAll(live)
-	for ; err != nil && history.Now().Sub(o.since) < resumePromise; err = knowsAll(live) {
+	for ; err != nil && r.untilOver(o.since, resumePromise) > 0; err = knowsAll(live) {
 		r.wait(100 * time.Millisecond)
 	}
 	o.figure(o.heading("the other chains had their views"), "%d, after %v", len(outside), history.Now().Sub(o.since).Round(100*time.Millisecond))

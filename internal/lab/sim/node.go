@@ -21,8 +21,6 @@ type node struct {
 	disk  disk
 	// writtenOff says that the operator may declare the node lost, so no promise rests on its disk.
 	writtenOff bool
-	// isManager marks a process that is no node, but a manager's arbiter.
-	isManager bool
 
 	life int // counts the starts
 	// These number its reports: the last that it sent, and the newest that has arrived.
@@ -113,6 +111,9 @@ func (n *node) start() {
 	n.life++
 	n.process = process{up: true, started: n.time(), day: new(timeofday.Clock), memory: n.disk.memory}
 	n.day.Locate(n.info.Name, func() *view.Map { return n.latest })
+	if n.disk.lastTime != 0 {
+		n.day.Recall(n.disk.lastTime, n.time())
+	}
 	n.pairs = chain.NewPairs(pairHost{n}, n.day, view.Incarnation(1+n.rand.Uint64N(1<<53)))
 	n.tick()
 	n.after(n.upTo(n.leases(1)/3), n.keepReporting)
@@ -128,6 +129,7 @@ func (n *node) start() {
 func (n *node) tick() {
 	now := n.time()
 	n.day.Tick(now, n.timeOfDay())
+	n.storeTime()
 	awake, next := n.pairs.Tick(now)
 	next = min(next, now+time.Second)
 	n.reachIf(len(awake) < len(n.replicas), Rested)
@@ -255,6 +257,7 @@ func (n *node) report() {
 		report.Stored = slices.Sorted(maps.Keys(n.disk.chains))
 	}
 	n.reportDamage(report)
+	n.network.ailing.addTo(report, n)
 	n.reportsSent++
 	number, version, memory := n.reportsSent, n.mapVersion, n.memory
 	n.transmit(n, nil, func() {

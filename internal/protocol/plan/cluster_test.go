@@ -41,7 +41,7 @@ type fakeNode struct {
 	dead, mute, leaving bool
 	slow, behind, busy  bool
 	promised            bool // to members that a view leaves out, so that none opens with it (L3)
-	lossy               []string
+	lossy, dropping     []string
 	findsSlow           []string // whatever the others find
 	process, stalls     uint64
 	loading, warm       bool
@@ -137,12 +137,18 @@ func (c *cluster) run(d time.Duration) {
 	}
 }
 
-// spreadBars has every arbiter that the leader hears release its bars at once.
+// spreadBars has every witness that the leader hears release its bars, and store its notices, at once.
 func (c *cluster) spreadBars() {
-	c.seen.Appoint(c.witnesses, []string{"m1", "m2", "m3"})
-	for a, views := range c.seen.PendingBars(c.state) {
-		if a.Manager || !c.byName[a.Name].dead && !c.byName[a.Name].mute {
-			c.seen.HearReleased(a, views)
+	c.seen.Appoint(c.witnesses)
+	answers := func(name string) bool { return !c.byName[name].dead && !c.byName[name].mute }
+	for name, views := range c.seen.PendingBars(c.state) {
+		if answers(name) {
+			c.seen.HearReleased(name, views)
+		}
+	}
+	for name := range c.seen.PendingNotices(c.state) {
+		if answers(name) {
+			c.seen.HearStored(name, c.state)
 		}
 	}
 }
@@ -168,6 +174,7 @@ func (c *cluster) report() {
 		}
 		report := &view.NodeReport{Node: n.info, Process: n.process, Stalls: n.stalls, Leaving: n.leaving, Busy: n.busy, Scanning: n.scanning, Lossy: n.lossy,
 			Ended: n.ended, Restored: n.restored, BeganEmpty: n.beganEmpty, Loading: n.loading, CopyTime: c.weight, Undecided: n.undecided}
+		report.Dropping = n.dropping
 		if report.Room = c.roomOf(n); !n.hungAt.IsZero() {
 			report.DiskStall, report.StallsInReads = c.now.Sub(n.hungAt).Truncate(time.Second), n.hungInReads
 		}

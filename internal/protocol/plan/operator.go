@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -48,7 +47,14 @@ func checkSizes(s view.Sizes) error {
 // MarkLost returns the changes that record the operator's word that nodes are
 // powered off or wiped, so that no chain waits for their logs (C3).
 func MarkLost(s *State, seen *Observations, names []string, now time.Time) (changes []Change, err error) {
+	var emptied []string
+	if running := without(names, func(name string) bool { return !seen.Reaches(s, name, now) }); len(running) > 0 {
+		changes, emptied = writeOffEmptied(survey(s, seen, now), s, running)
+	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if slices.Contains(emptied, name) { // Only its disk is lost.
+			continue
+		}
 		if seen.Reaches(s, name, now) {
 			return nil, fmt.Errorf("node %s is still reporting, so it is not lost; power it off first, or drain it", name)
 		}
@@ -117,8 +123,6 @@ func Configure(s *State, to view.Settings) ([]Change, error) {
 		return nil, errUninitialized
 	case to.Chains != from.Chains && checkChains(s, to.Chains) != nil:
 		return nil, checkChains(s, to.Chains)
-	case to.RestartFromMost && from.Format < format.Nine:
-		return nil, fmt.Errorf("restart-from can be changed from format %d on; run `picket upgrade` first", format.Nine)
 	case s.checkHome(to.HomeRegion) != nil:
 		return nil, s.checkHome(to.HomeRegion)
 	case to.Sizes() == from.Sizes():

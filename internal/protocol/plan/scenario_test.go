@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -21,6 +22,7 @@ import (
 //	log NODE VIEW SEQ            sets where the node's logs end
 //	cut NODE from NODE...        both ways; heal ends every fault but a death
 //	lose NODE to NODE...         its packets to those are being lost, and to no others
+//	drop NODE to NODE...         the same, but too lately for it to complain
 //	late NODE to NODE...         those find it slow, and no others do
 //	mute NODE...                 the leader no longer hears it
 //	slow|stop|add NODE...        stop asks to leave
@@ -72,6 +74,9 @@ func TestScenarios(t *testing.T) {
 func start(t *testing.T, d *datadriven.TestData) *cluster {
 	settings := view.DefaultSettings()
 	settings.Chains = 1
+	if d.HasArg("witnesses") {
+		settings.Format = format.Known.Newest
+	}
 	nodes, machines, zones, spares, copyTime := 5, 0, 1, []string(nil), "100ms"
 	for key, dest := range map[string]any{"chains": &settings.Chains, "replicas": &settings.Replicas, "k": &settings.MinReplicas, "most": &settings.RestartFromMost,
 		"nodes": &nodes, "machines": &machines, "zones": &zones, "spares": &spares, "copy": &copyTime} {
@@ -142,6 +147,8 @@ func (c *cluster) do(verb string, args []string) {
 		}
 	case "lose":
 		c.byName[args[0]].lossy = args[2:]
+	case "drop":
+		c.byName[args[0]].dropping = args[2:]
 	case "late":
 		for _, other := range args[2:] {
 			c.byName[other].findsSlow = args[:1]

@@ -1,6 +1,9 @@
 package redis
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -26,4 +29,22 @@ func (s *Session) redirect(slot view.Slot) error {
 		return s.node.Redirect(slot, s.fromNode())
 	}
 	return s.node.RedirectTo(master, slot)
+}
+
+// wholeRegion returns a region that has a member of every chain, and the given one if that has or none has.
+//
+// A stopping node lists that region, since it cannot stand in for long. It must not fill its own region's gaps with
+// members from elsewhere: each node's SCAN and DBSIZE go by the list of its own region.
+func (n *Node) wholeRegion(m *view.Map, preferred string) string {
+	regions := map[string]bool{}
+	for _, node := range m.Nodes {
+		regions[node.Region] = true
+	}
+	delete(regions, "")
+	for _, region := range append([]string{preferred}, slices.Sorted(maps.Keys(regions))...) {
+		if !slices.ContainsFunc(m.Layout(), func(s view.Share) bool { return m.Front(n.View(s.Chain), region) == "" }) {
+			return region
+		}
+	}
+	return preferred
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
-	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
@@ -36,7 +35,7 @@ type Restored struct {
 	// Lacking are the backup's chains for want of which those are sealed.
 	Lacking []view.ChainID
 	// BlindSpots are where the backup may have a transfer's away half and lack its request ID.
-	BlindSpots []command.BlindSpot
+	BlindSpots []view.Range
 }
 
 // Restore fills an empty cluster from a backup, or carries on where an earlier call stopped.
@@ -51,9 +50,6 @@ func Restore(ctx context.Context, options Options, location string) (*Restored, 
 		return nil, unchanged(fmt.Errorf("this backup is partial, and lacks chains %v; give --partial to restore the rest and leave those sealed", missing))
 	} else if slices.ContainsFunc(options.Empty, func(id view.ChainID) bool { return !slices.Contains(missing, id) }) {
 		return nil, unchanged(fmt.Errorf("--empty is only for the chains that the backup lacks, which are %v", missing))
-	}
-	if !c.fits(s.Manifest, c.layout) && c.settings.Format < format.Nine {
-		return nil, unchanged(fmt.Errorf("the backup has %d chains and the cluster has %d; run `picket upgrade` first", s.ChainCount(), len(c.layout)))
 	}
 	held, err := c.restorations(ctx)
 	if err != nil {
@@ -144,7 +140,7 @@ var errReshaping = errors.New("the cluster's chains are being split or merged; r
 // stay where they are until the restore ends, unless a move was ordered before. A chain's other troubles may hide its seal in the status.
 func (c *cluster) expectSameSlots(ctx context.Context) error {
 	sealed := func(chain control.ChainStatus) bool { return chain.Health == string(plan.Restoring) }
-	for due := time.Now().Add(c.settings.Lease); c.settings.Format >= format.Nine; wait.Sleep(ctx, 20*time.Millisecond) {
+	for due := time.Now().Add(c.settings.Lease); ; wait.Sleep(ctx, 20*time.Millisecond) {
 		if err := c.awaitNewStatus(ctx); err != nil {
 			return err
 		}
@@ -287,6 +283,8 @@ type filler struct {
 	head headLink
 	r    request
 	at   kv.Restoration // as the head last said
+	// opened, which load sets, reports the last of the progress.
+	opened func()
 }
 
 // step sends a request that is no chunk.
@@ -314,8 +312,17 @@ func (f *filler) send(ctx context.Context, act action, effects kv.Batch, last bo
 
 // fill sends a sealed chain the chunks that it lacks, and opens it.
 func (c *cluster) fill(ctx context.Context, with filling, r request) error {
-	f, shown := &filler{head: headLink{cluster: c}, r: r}, int64(0)
+	f := &filler{head: headLink{cluster: c}, r: r}
 	defer f.head.close()
+	if err := f.load(ctx, with); err != nil {
+		return err
+	}
+	return f.open(ctx)
+}
+
+// load does all that comes before the opening.
+func (f *filler) load(ctx context.Context, with filling) error {
+	c, r, shown := f.head.cluster, f.r, int64(0)
 	progress := func(reached int64) { // A new attempt reads the files from their start.
 		c.report(Progress{Stage: "restoring", Done: max(reached-shown, 0), Total: with.total, InBytes: true})
 		shown = max(shown, reached)
@@ -351,32 +358,26 @@ func (c *cluster) fill(ctx context.Context, with filling, r request) error {
 		}
 	}
 	f.r.Extra = true
-	if with.finish != nil && !f.at.Done {
-		if err := with.finish(ctx, f); err != nil {
-			return err
-		}
+	f.opened = func() { progress(with.size(r.Chain)) }
+	if with.finish == nil || f.at.Done {
+		return nil
 	}
-	if err := f.open(ctx); err != nil {
-		return err
-	}
-	progress(with.size(r.Chain))
-	return nil
+	return with.finish(ctx, f)
 }
 
-// open ends the restore.
+// open ends the restore, after load.
 func (f *filler) open(ctx context.Context) error {
-	f.r.Extra = true
 	for c := f.head.cluster; !f.at.Done; {
-		var last kv.Batch
 		if f.r.AfterLoss {
 			c.refresh(ctx)
-			f.r.Clocks, last = []time.Time{time.Now(), c.status.Load().Time}, awaiting(nil)
+			f.r.Clocks = []time.Time{time.Now(), c.status.Load().Time}
 			f.r.Retention = c.status.Load().Settings.RequestRetention
 		}
-		if err := f.add(ctx, last, true); err != nil {
+		if err := f.add(ctx, nil, true); err != nil {
 			return err
 		}
 	}
+	f.opened()
 	return nil
 }
 

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/tallow-arcade/picket/internal/sys/durable"
+	"github.com/tallow-arcade/picket/internal/tools/backup"
+)
+
+type replacedFlags struct {
+	SaveTo string `type:"path" default:"." placeholder:"DIR" help:"With --tag, the folder in which to save the keys that are replaced."`
+	NoSave bool   `help:"With --tag, replace the keys with no copy, as when they cannot be read."`
+}
+
+// saver returns [backup.Options.SaveReplaced]. The file's name does not tell whose keys it has.
+func (f replacedFlags) saver() func(lines []byte) error {
+	if f.NoSave {
+		return nil
+	}
+	path := filepath.Join(f.SaveTo, fmt.Sprintf("replaced-%s-%.8s.jsonl", time.Now().UTC().Format("20060102T150405Z"), uuid.NewString()))
+	isThere := false
+	return func(lines []byte) error {
+		if len(lines) == 0 && !isThere {
+			return nil
+		} else if err := durable.ReplaceFile(path, lines); err != nil {
+			return fmt.Errorf("%w; give another folder as --save-to", err)
+		}
+		if !isThere {
+			fmt.Printf("The keys that are replaced are saved in %s, unencrypted. `picket import --from` reads that file.\n", path)
+		}
+		isThere = true
+		return nil
+	}
+}
+
+// restoreTag lists the writes that are undone before any change, and afterwards those that came meanwhile.
+func (c *restoreCommand) restoreTag(ctx context.Context, o backup.Options) (*backup.Mended, error) {
+	var shown backup.UndoneWrites
+	listTransfers := o.Listed
+	o.Listed = func(m *backup.Mended) {
+		printWrites(m.Writes, "since the cut")
+		shown = backup.UndoneWrites{Txns: m.Writes.Txns, Plain: maps.Clone(m.Writes.Plain)}
+		listTransfers(m)
+	}
+	o.SaveReplaced = c.saver()
+	m, err := backup.RestoreTag(ctx, o, c.Location, c.Tag)
+	if err != nil {
+		return nil, err
+	}
+	more := backup.UndoneWrites{Txns: m.Writes.Txns[len(shown.Txns):], Plain: map[string]int{}}
+	for key, count := range m.Writes.Plain {
+		if count > shown.Plain[key] {
+			more.Plain[key] = count - shown.Plain[key]
+		}
+	}
+	if len(more.Txns)+len(more.Plain) > 0 {
+		printWrites(more, "that this run had yet to list")
+	}
+	return m, nil
+}
+
+func printWrites(w backup.UndoneWrites, which string) {
+	const maxKeys = 10
+	fmt.Printf("%d TXNs %s are undone. Their IDs stay spent, so a repeat gets the first reply and applies nothing\n", len(w.Txns), which)
+	for _, txn := range w.Txns {
+		ids := strings.Trim(fmt.Sprintf("%q", txn.IDs), "[]")
+		fmt.Printf("  %s: it changed %q", ids, txn.Keys[:min(len(txn.Keys), maxKeys)])
+		if len(txn.Keys) > maxKeys {
+			fmt.Printf(" and %d more", len(txn.Keys)-maxKeys)
+		}
+		if txn.IsShared {
+			fmt.Print("; what it did to other tags' keys STANDS")
+		}
+		if txn.SameRestored {
+			fmt.Print("; an earlier restore may have undone and listed it, so do not put it right twice")
+		}
+		fmt.Println()
+	}
+	if len(w.Plain) > 0 {
+		fmt.Println("Changes with no request ID are undone too, such as plain commands and expiries:")
+	}
+	for _, key := range slices.Sorted(maps.Keys(w.Plain)) {
+		fmt.Printf("  %d of %q\n", w.Plain[key], key)
+	}
+}
