@@ -55,10 +55,14 @@ class Cell:
 class Phase:
     name: str
     begin: float
+    cells: list[Cell]
     ends: dict[str, float]  # by host, for the nodes: when each one, or its cell, had finished
 
     def end(self, share: float) -> float:
         return quantile(self.ends.values(), share)
+
+    def nodes(self) -> list[Machine]:
+        return [node for cell in self.cells for node in cell.nodes]
 
 
 class Run:
@@ -67,26 +71,28 @@ class Run:
         self.managers, self.nodes, self.generators = ([machine for machine in machines if machine.role == role]
                                                       for role in ("manager", "node", "generator"))
         self.status = json.loads(self.managers[0].files["status.json"])
-        self.cells = [self.cell_of(generator) for generator in self.generators if generator.results]
+        self.cells = [self.cell_of(generator) for generator in self.generators]
+        measured = [cell for cell in self.cells if cell.generator.results]  # one that loads too late misses the peak
         self.result = self.merge(picket)
         peak = datetime.fromisoformat(self.result["started"]).timestamp()
         check = peak + self.result["seconds"]
 
-        def by_cell(end: Callable[[Machine], float]) -> dict[str, float]:
-            return {node.host: end(cell.generator) for cell in self.cells for node in cell.nodes}
+        def phase(name: str, begin: float, cells: list[Cell], end: Callable[[Machine, Machine], float]) -> Phase:
+            return Phase(name, begin, cells, {node.host: end(node, cell.generator) for cell in cells for node in cell.nodes})
 
-        self.start = Phase("start", self.nodes[0].about["times"]["start"], {node.host: node.last("ready") for node in self.nodes})
-        self.load = Phase("load", min(machine.last("ready") for machine in self.generators), by_cell(lambda g: g.last("loaded")))
-        self.peak = Phase("peak", peak, by_cell(lambda _: check))
-        self.check = Phase("check", check, by_cell(lambda g: g.last("exit")))
+        start, load = self.nodes[0].about["times"]["start"], min(generator.last("ready") for generator in self.generators)
+        self.start = phase("start", start, self.cells, lambda node, _: node.last("ready"))
+        self.load = phase("load", load, self.cells, lambda _, generator: generator.last("loaded"))
+        self.peak = phase("peak", peak, measured, lambda _node, _generator: check)
+        self.check = phase("check", check, measured, lambda _, generator: generator.last("exit"))
 
     def cell_of(self, generator: Machine) -> Cell:
-        chains = {chain["id"]: chain for chain in self.status["chains"]}
-        used = {chain[0] for result in generator.results for chain in result["used_chains"]}
-        members = collections.Counter(name for chain in used for name in chains[chain]["members"])
-        names = max((cell["nodes"] for cell in self.status["cells"]), key=lambda nodes: sum(members[name] for name in nodes))
+        names = self.status["cells"][generator.about["index"]]["nodes"]
         nodes = [node for node in self.nodes if f"n{node.about['index']}" in names]
-        return Cell(generator, nodes, sum(chains[chain]["bytes"] for chain in used))
+        used = {slow["node"].rpartition(":")[0] for result in generator.results for slow in result["slowest"]}
+        if used - {node.host for node in nodes}:
+            print(f"Some slow requests of cell {generator.about['index']} went to another, since chains have moved.")
+        return Cell(generator, nodes, sum(chain["bytes"] for chain in self.status["chains"] if chain["members"][0] in names))
 
     def merge(self, picket: str) -> dict[str, Any]:
         """Numbers the parts afresh, so that a run in which some failed to load can still be judged by the rest."""
@@ -117,25 +123,26 @@ def print_bare(run: Run) -> None:
     spread("reads of 12 KiB a second, one at a time", (test["lone_reads"] for test in tests))
     spread("the same, 16 at a time", (test["reads"] for test in tests))
     times = run.nodes[0].about["times"]
-    print_probes(run, times["quiet"] + 1, times["stream"] - 2)
+    print_probes(run.cells, times["quiet"] + 1, times["stream"] - 2)
 
 
-def print_probes(run: Run, begin: float, end: float) -> None:
+def print_probes(cells: list[Cell], begin: float, end: float) -> None:
+    generators, nodes = [cell.generator for cell in cells], [node for cell in cells for node in cell.nodes]
     show("ms, of all machines together", "half", "90%", "99%", "99.9%", "most")
-    for label, machines, name in (("bare echo, generator to node", run.generators, "echo"),
-                                  ("bare echo, node to node", run.nodes, "echo"), ("bare sync", run.nodes, "sync")):
+    for label, machines, name in (("bare echo, generator to node", generators, "echo"),
+                                  ("bare echo, node to node", nodes, "echo"), ("bare sync", nodes, "sync")):
         times = [took for machine in machines for took in machine.probes(name, begin, end)]
         show(label, *(quantile(times, share) for share in (0.5, 0.9, 0.99, 0.999, 1)))
 
 
-def print_shares(run: Run, phase: Phase) -> None:
+def print_shares(phase: Phase) -> None:
     """Shows what the nodes' cores did until 90% had finished. A profile divides Picket's own time."""
     end, total, done = phase.end(0.9), collections.Counter[str](), 0
-    for node in run.nodes:
+    for node in phase.nodes():
         used = node.used(phase.begin, end)
         total.update(used)
-        done += used["idle"] - node.used(phase.begin, min(end, phase.ends.get(node.host, end)))["idle"]
-    taken = [profile for node in run.nodes for profile in node.profiles(phase.begin, min(end, phase.ends.get(node.host, end)) - 10)]
+        done += used["idle"] - node.used(phase.begin, min(end, phase.ends[node.host]))["idle"]
+    taken = [profile for node in phase.nodes() for profile in node.profiles(phase.begin, min(end, phase.ends[node.host]) - 10)]
     shares = {purpose: share * percent(total, "picket") for purpose, share in profiles.shares(taken).items()}
     shares = shares or {"computing: Picket, with no profile": percent(total, "picket")}
     shares["sending: the tunnel"] = percent(total, "tunnel")
@@ -176,9 +183,9 @@ def figures(machine: Machine, begin: float, end: float) -> dict[str, float]:
     }
 
 
-def print_last(run: Run, phase: Phase, what: str, measure: Callable[[Cell], float]) -> None:
+def print_last(phase: Phase, what: str, measure: Callable[[Cell], float]) -> None:
     """Sets the last cells beside the typical one, and shows how closely each trait of a cell goes with its place."""
-    cells = sorted(run.cells, key=measure)
+    cells = sorted(phase.cells, key=measure)
     traits: dict[str, list[float]] = collections.defaultdict(list)
     for cell in cells:
         end = phase.ends[cell.nodes[0].host]
@@ -193,7 +200,7 @@ def print_last(run: Run, phase: Phase, what: str, measure: Callable[[Cell], floa
         for name in ("idle %", "stolen %"):
             traits[f"generator's {name}"].append(generator[name])
     last = range(max(len(cells) - 5, 0), len(cells))
-    show("cells: the median, the last, and the correlation", "median", *(cells[i].generator.host for i in last), "r")
+    show("cells: the median, the last, and the correlation", "median", *(f"cell {cells[i].generator.about['index']}" for i in last), "r")
     for name, values in traits.items():
         varies = len(set(values)) > 1 and len(set(traits[what])) > 1
         show(name, quantile(values, 0.5), *(values[i] for i in last), statistics.correlation(values, traits[what]) if varies else "")
@@ -203,20 +210,20 @@ def print_phase(run: Run, phase: Phase) -> None:
     print(f"\n{phase.name.upper()}")
     spread_heading("")
     spread("seconds until a machine had finished", (end - phase.begin for end in phase.ends.values()))
-    print_shares(run, phase)
+    print_shares(phase)
     if phase is run.start:
         return
-    nodes = [figures(node, phase.begin, phase.ends[node.host]) for node in run.nodes if node.host in phase.ends]
-    generators = [figures(cell.generator, phase.begin, phase.ends[cell.nodes[0].host]) for cell in run.cells]
+    nodes = [figures(node, phase.begin, phase.ends[node.host]) for node in phase.nodes()]
+    generators = [figures(cell.generator, phase.begin, phase.ends[cell.nodes[0].host]) for cell in phase.cells]
     spread_heading("each machine, until it had finished")
     for name in nodes[0]:
         spread(f"node: {name}", (node[name] for node in nodes))
     for name in ("idle %", "stolen %", "waited for a core %", "MB/s in", "MB/s out", "packets/s in and out"):
         spread(f"generator: {name}", (generator[name] for generator in generators))
     spread("manager: Picket's cores", (figures(manager, phase.begin, phase.end(1))["Picket's cores"] for manager in run.managers))
-    print_probes(run, phase.begin, phase.end(0.5))
+    print_probes(phase.cells, phase.begin, phase.end(0.5))
     if phase is not run.peak:
-        print_last(run, phase, "seconds", lambda cell: phase.ends[cell.nodes[0].host] - phase.begin)
+        print_last(phase, "seconds", lambda cell: phase.ends[cell.nodes[0].host] - phase.begin)
 
 
 def print_requests(run: Run) -> None:
@@ -227,10 +234,10 @@ def print_requests(run: Run) -> None:
     show("operations a second", result["ops_per_second"])
     print("  errors:", result["errors"], result.get("reasons", ""))
     used, counted = collections.Counter[str](), collections.Counter[str]()
-    for node in run.nodes:
+    for node in run.peak.nodes():
         used.update(node.used(begin, end))
         counted.update(node.counted(begin, end))
-    operations = result["ops_per_second"] * used["seconds"] / len(run.nodes)
+    operations = result["ops_per_second"] * used["seconds"] / len(run.peak.nodes())
     show("for each operation: Picket's CPU, µs", used["picket"] * 1e4 / operations)
     show("    of that in the kernel", used["picket_system"] * 1e4 / operations)
     show("    the tunnel's, µs", used["tunnel"] * 1e4 / operations)
@@ -248,19 +255,20 @@ def print_requests(run: Run) -> None:
     spread_heading("")
     for kind in ("reads", "writes"):
         spread(f"p99 of {kind} in each second, ms", (second[kind]["p99_ms"] for second in result["timeline"]))
-        spread(f"p99 of {kind} in each cell, ms", (cell.p99(kind) for cell in run.cells))
+        spread(f"p99 of {kind} in each cell, ms", (cell.p99(kind) for cell in run.peak.cells))
     for kind in ("reads", "writes"):
-        print_last(run, run.peak, f"p99 of {kind}, ms", lambda cell: cell.p99(kind))
+        print_last(run.peak, f"p99 of {kind}, ms", lambda cell: cell.p99(kind))
     print_stalls(run)
-    for slow in result["slowest"][:5]:
-        print("  slowest:", slow)
+    names = {node.host: f"n{node.about['index']}" for node in run.nodes}
+    for slow in result["slowest"][:3]:
+        print(f"  slowest: {slow['ms']:.0f} ms, a {slow['kind']} at {slow['at_seconds']:.1f} s, on {names[slow['node'].rpartition(':')[0]]}")
 
 
 def print_stalls(run: Run) -> None:
     """Counts the seconds in which a cell had a very slow request, by what a bare probe in that cell met at the time."""
     show(f"cells' seconds, by whether a request took {STALL_MS} ms", "did", "did not")
     seconds = collections.Counter[tuple[str, bool]]()
-    for cell in run.cells:
+    for cell in run.peak.cells:
         for i, intervals in enumerate(zip(*(result["timeline"] for result in cell.generator.results))):
             slowest = max(interval[kind]["max_ms"] for interval in intervals for kind in ("reads", "writes"))
             at = run.peak.begin + i
@@ -301,7 +309,7 @@ def write_tables(run: Run, folder: Path) -> None:
         for number, cell in enumerate(run.cells):
             for node in cell.nodes:
                 row = []
-                for phase in (run.load, run.peak, run.check):
+                for phase in (phase for phase in (run.load, run.peak, run.check) if node.host in phase.ends):
                     found = figures(node, phase.begin, phase.ends[node.host])
                     row += [phase.ends[node.host] - phase.begin, *(found[name] for name in names[phase.name])]
                 table.writerow([node.about["index"], number, *(f"{float(f'{value:.3g}'):g}" for value in row)])

@@ -190,8 +190,11 @@ def wait(args: argparse.Namespace) -> None:
 def peak(args: argparse.Namespace) -> None:
     if args.at < time.time() + 1:
         sys.exit("--at has gone by")
-    for file in args.logs.glob("part*.start"):
+    loaded = list(args.logs.glob("part*.start"))
+    for file in loaded:
         file.write_text(str(args.at))
+    if len(loaded) < ZONES:
+        sys.exit(f"only {len(loaded)} of {ZONES} parts have loaded; the others will miss the peak")
 
 
 def managers(args: argparse.Namespace) -> None:
@@ -202,12 +205,9 @@ def managers(args: argparse.Namespace) -> None:
 
 
 def pack(args: argparse.Namespace) -> None:
-    """A part's histograms for thousands of chains are most of its size, so they become a list of the chains that it used."""
+    """Leaves out a part's histograms for each chain, which are most of its size."""
     for file in args.logs.glob("part*.json"):
-        result = json.loads(file.read_text())
-        used = [[chain["id"], *(chain[kind][figure] for kind in ("reads", "writes") for figure in ("count", "p50_ms", "p99_ms"))]
-                for chain in result.pop("chains") if chain["reads"]["count"]]
-        file.with_suffix(".result").write_text(json.dumps(result | {"used_chains": used}))
+        file.with_suffix(".result").write_text(json.dumps(json.loads(file.read_text()) | {"chains": []}))
     with lzma.open(args.to, "w", preset=3) as packed, tarfile.open(fileobj=packed, mode="w") as archive:
         for file in sorted(args.logs.iterdir()):
             if not file.match("part*.json"):
