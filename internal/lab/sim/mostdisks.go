@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +45,39 @@ func (w *world) checkRestartWithoutTwo() {
 	w.checkResumption()
 	for _, n := range nodes[:away] {
 		n.start()
+	}
+}
+
+// shrinkingUnopened is the story of a chain whose members lose their power a moment apart, so that its last views
+// never open. Only a cluster with witnesses to spare issues such views (M11). The first two members stay away.
+func (w *world) shrinkingUnopened() {
+	s := &w.shape
+	s.settings.RestartFromMost, s.settings.Chains, s.nodes, s.machines = true, 1, 11, 11
+	w.boot()
+	w.panel.witnesses = slices.Sorted(maps.Keys(w.byName))
+	w.checkResumption()
+	w.checkSettling()
+	var members []*node
+	for _, name := range shuffled(w, w.chains[0].current.Nodes()) {
+		members = append(members, w.byName[name])
+	}
+	m, away := &w.manager, (len(members)-1)/2
+	opened := m.state.Chains[0].Opened
+	for _, dying := range [][]*node{members[:away], members[away : away+1]} {
+		w.kill(dying, nil)
+		w.runUntil(w.leases(3), func() bool { return !m.state.Chains[0].View.Names(dying[0].info.Name) })
+	}
+	w.kill(members[away+1:], nil)
+	w.run(w.leases(1))
+	if m.state.Chains[0].Opened != opened { // Its first members then count no more.
+		return
+	}
+	for _, n := range members[away:] {
+		n.start()
+	}
+	since := w.now
+	if !w.runUntil(resumeWithin, func() bool { return w.chains[0].servedSince(since) }) { // No operator helps.
+		w.fail(Resumes, "chain 0 is %+v", w.diagnose()[0])
 	}
 }
 

@@ -88,6 +88,12 @@ func Run(seed uint64, options Options) Result {
 		w.result = first
 		first = w.play(w.mountingLate)
 	}
+	if first.Failure == nil && seed%256 == 93 {
+		w = newWorld(seed, 172, options)
+		w.tracef("the story of views that shrink and never open begins")
+		w.result = first
+		first = w.play(w.shrinkingUnopened)
+	}
 	if first.Failure == nil && seed%16 == 7 {
 		w = newWorld(seed, 9, options)
 		w.tracef("the story of the time of day begins")
