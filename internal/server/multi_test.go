@@ -151,7 +151,7 @@ func TestTransactionsAgainstRedis(t *testing.T) {
 	for i, node := range []string{"c", "d"} {
 		ours[i], theirs[i] = c.connect(node), newClient(t, dialRedis())
 	}
-	var inMulti [2]bool
+	var inMulti, afterExec [2]bool
 	var story []string
 	for random := rand.New(rand.NewPCG(1, 2)); len(story) < 5000; {
 		i, request := random.IntN(2), requests[random.IntN(len(requests))]
@@ -159,9 +159,15 @@ func TestTransactionsAgainstRedis(t *testing.T) {
 		if hello && inMulti[i] {
 			continue // Redis queues it, and we refuse it.
 		}
+		forgiven := request == "DISCARD" && !inMulti[i] && afterExec[i] // Redis refuses it.
+		afterExec[i] = request == "EXEC" && inMulti[i] || afterExec[i] && request != "DISCARD"
 		inMulti[i] = request == "MULTI" || inMulti[i] && request != "EXEC" && request != "DISCARD"
 		story = append(story, fmt.Sprint(i, ": ", request))
-		if got, want := ours[i].send(request).reply(), theirs[i].send(request).reply(); got != want && !hello {
+		got, want := ours[i].send(request).reply(), theirs[i].send(request).reply()
+		if forgiven {
+			want = "+OK"
+		}
+		if got != want && !hello {
 			t.Fatalf("after %q\n  got: %s\nRedis: %s", story[max(0, len(story)-30):], got, want)
 		}
 	}
@@ -225,6 +231,15 @@ func TestASessionsOwnRepliesAreNotSentToTheHead(t *testing.T) {
 		client.send("MULTI", "PING", "MGET b {b}none b", "ECHO hi", "GET b", "GET b", "PING", "EXEC").want("+OK", queued, queued, queued, queued, queued, queued).
 			want("*6 +PONG *3" + value + " $-1" + value + " $2 hi" + value + value + " +PONG")
 		client.send("WATCH b", "MULTI", "PING", "EXEC").want("+OK", "+OK", queued, "*1 +PONG")
+	})
+}
+
+// phpredis sends that DISCARD by itself. It would leave an error unread, and take each reply for the next command's from then on.
+func TestADiscardAfterAFailedExecIsNoError(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("d").send("WATCH a").want("+OK")
+		client.send("MULTI", "SET b 1", "EXEC").want("+OK", "+QUEUED", "-CROSSSLOT...").send("DISCARD").want("+OK")
+		client.send("DISCARD", "GET b").want("-ERR DISCARD without...", "$-1")
 	})
 }
 

@@ -146,11 +146,15 @@ func (s *Session) multi([][]byte) (any, error) {
 	return ok, nil
 }
 
+// discard forgives one DISCARD after an EXEC, unlike Redis. phpredis's cluster client sends that when an EXEC fails. It would
+// leave an error unread, and from then on take each reply for the next command's.
 func (s *Session) discard([][]byte) (any, error) {
-	if !s.InMulti() {
+	if s.InMulti() {
+		s.txn = nil
+	} else if !s.afterExec {
 		return nil, redisError("ERR DISCARD without MULTI")
 	}
-	s.txn = nil
+	s.afterExec = false
 	return ok, nil
 }
 
@@ -255,7 +259,7 @@ func (s *Session) exec([][]byte) (any, error) {
 		return nil, redisError("ERR EXEC without MULTI")
 	}
 	t := s.txn
-	s.txn = nil
+	s.txn, s.afterExec = nil, true
 	switch {
 	case t.failed:
 		return nil, errExecAbort
