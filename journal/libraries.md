@@ -58,6 +58,7 @@ The rule is `lane.Moved`, which has no clock and no counter. Three details have 
 - **A connection that seems to have no map gets no new `MOVED`.** It has sent a key of which the node was never the master, or has named its library and
   has ignored eight. A wrong guess costs errors, and never the order. With only the first sign, a plain go-redis client failed 256 calls at a node that had
   been its region's only master, against 2 before. An unnamed client with no cluster mode still would, unless it uses the second port.
+  The first `MOVED` goes to any connection, [since an old map looks like none](#independent-testing).
 - **The replica port never says it.** StackExchange.Redis follows one `MOVED`, to a replica of the named master, which can be the stopping node again.
   That is by reading, and by an earlier run's 24 to 201 failed reads in each stop. The library was **not run** on this change.
 

@@ -64,6 +64,14 @@ func TestAStoppingNodeServesAClientThatHasNoMap(t *testing.T) {
 	})
 }
 
+// The managers forget a chain's former heads after an hour, but most libraries keep their map until they get a MOVED.
+func TestAStoppingNodeWarnsAClientWhoseMapIsOlderThanTheFormerHeads(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("a").send("CLIENT SETINFO LIB-NAME node-redis").want("+OK")
+		whileDraining(t, c, func() { client.send("SET a 1").want("-MOVED...") })
+	})
+}
+
 // The node may have been the master of every key. A library that has a name would have fetched a new map by now.
 func TestAStoppingNodeServesANamedClientThatIgnoresMoved(t *testing.T) {
 	for library, want := range map[string]int{"go-redis": 8, `""`: 20} {
