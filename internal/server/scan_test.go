@@ -145,6 +145,35 @@ func TestNodeRedisIsToldOfSuchAChainAfterAReconnect(t *testing.T) {
 	})
 }
 
+// Scans that run side by side on one connection come to the same cursors.
+func TestNodeRedisScansThatShareACursorKeepTheirRecord(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.connect("a").send("SET b 1", "SET a 1", "SET d 1", "SET e 1").want("+OK", "+OK", "+OK", "+OK")
+		client := c.connect("b").send("CLIENT SETINFO LIB-NAME node-redis", "CLIENT SETINFO LIB-VER 6.4.0").want("+OK", "+OK")
+		begin := func() (rest string) {
+			return "SCAN " + strings.Fields(client.send("SCAN 0 COUNT 1").reply())[2] + " COUNT 100"
+		}
+		c.nodes["b"].Map().Chain(1).FormerHeads = []string{"d"}
+		client.send(begin(), begin()).want("*2 $1 0 *2...", "*2 $1 0 *2...") // No head has changed while they ran.
+
+		first, second := begin(), begin()
+		client.send(first).want("*2 $1 0 *2...")
+		c.chains[0].setMembers("c", "b")
+		c.tell("b", "c")
+		c.nodes["b"].Map().Chain(0).FormerHeads = []string{"a"}
+		for cursor := "0"; "SCAN "+cursor+" COUNT 100" != second; { // A third comes to where the second waits.
+			cursor = strings.Fields(client.send("SCAN " + cursor + " COUNT 1").reply())[2]
+		}
+		client.send(second).want("-ERR a chain may have changed heads...")
+		for cursor, pages := "0", 0; pages == 0 || cursor != "0"; pages++ { // The third is abandoned, and fails no later scan.
+			words := strings.Fields(client.send("SCAN " + cursor + " COUNT 1").reply())
+			if cursor = words[2]; words[0] == "-ERR" {
+				t.Fatal(words)
+			}
+		}
+	})
+}
+
 // inRegions puts the nodes a, b, c and d in regions, one letter each.
 func (c *cluster) inRegions(regions string) {
 	c.tell("a", "b", "c", "d")

@@ -17,7 +17,7 @@ Scripts: `apps_node_redis_scan_misses_keys`. **Fixed.**
 - **Not chosen.** An error needs the time at which the tour began, which no node knows.
 - **Cost.** For an hour or more after a chain has changed heads, node-redis gets its keys from every master.
 - **What is left** (by reading). A client that hides its name. A last master that can reach no manager and has an older map than
-  the client. A former head that is removed from the cluster during the tour. A reconnect, and
-  several scans at once, [now give an error](check_node_redis_reconnect_loses_keys.md).
+  the client. A former head that is removed from the cluster during the tour. A reconnect
+  [gives an error](check_node_redis_reconnect_loses_keys.md), but for [one case](../libraries.md#tours).
 - **Test.** `TestNodeRedisIsToldOfAChainThatPassesToAMasterItHasLeft` in `internal/server`, and
   `TestNodeRedisToursEveryKeyOrFailsWhenAMasterStops` in `test`, with the real library.

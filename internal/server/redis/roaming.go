@@ -2,6 +2,7 @@ package redis
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,31 +27,43 @@ const (
 	roamingScansKept = 64
 )
 
-// roamingScans has the slots that each scan under way on a connection has skipped, by its next cursor.
-type roamingScans map[uint64][]view.Range
+// roamingScans has the scans that are under way on a connection, by their next cursor.
+type roamingScans map[uint64]scansAtCursor
+
+// scansAtCursor cannot be told apart, so they share what they have skipped.
+type scansAtCursor struct {
+	count   int
+	skipped []view.Range
+}
 
 // skippedBefore returns what a scan may have skipped before it came to the cursor. If the connection has
 // no record of it, as after a reconnect, that is every slot so far.
 func (r roamingScans) skippedBefore(cursor uint64) []view.Range {
 	if cursor == 0 {
 		return nil
-	} else if skipped, known := r[cursor]; known {
-		return slices.Clone(skipped)
+	} else if scans, known := r[cursor]; known {
+		return slices.Clone(scans.skipped)
 	}
 	return []view.Range{{Last: command.Scan{Cursor: cursor}.Slot()}}
 }
 
-// advance moves a scan's record. Two scans that come to one cursor cannot be told apart, so they share what they skipped.
-func (r roamingScans) advance(cursor, next uint64, skipped []view.Range) {
-	delete(r, cursor)
+// leave notes that one scan has gone on from the cursor.
+func (r roamingScans) leave(cursor uint64) {
+	if scans := r[cursor]; scans.count > 1 {
+		r[cursor] = scansAtCursor{scans.count - 1, scans.skipped}
+	} else {
+		delete(r, cursor)
+	}
+}
+
+// arrive notes that one scan has been given the cursor.
+func (r roamingScans) arrive(cursor uint64, skipped []view.Range) {
 	if len(r) >= roamingScansKept {
 		clear(r)
 	}
-	if next != 0 {
-		skipped = append(skipped, r[next]...)
-		slices.SortFunc(skipped, func(a, b view.Range) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Last, b.Last)) })
-		r[next] = slices.Compact(skipped)
-	}
+	skipped = append(skipped, r[cursor].skipped...)
+	slices.SortFunc(skipped, func(a, b view.Range) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Last, b.Last)) })
+	r[cursor] = scansAtCursor{r[cursor].count + 1, slices.Compact(skipped)}
 }
 
 // roamingPage is page for such a tour. A chain may change heads once the cursor has skipped it, and then the last page fails.
@@ -72,17 +85,20 @@ func (s *Session) roamingPage(args [][]byte) (next uint64, names [][]byte, err e
 	if err != nil {
 		return 0, nil, err
 	}
-	if next == 0 && len(skipped) > 0 {
-		s.confirmMap()
-		if slices.ContainsFunc(skipped, handedOver(s.node.Map())) {
-			delete(s.roamingScans, scan.Cursor)
-			return 0, nil, errHeadsChanged
-		}
-	}
 	if s.roamingScans == nil {
 		s.roamingScans = roamingScans{}
 	}
-	s.roamingScans.advance(scan.Cursor, next, skipped)
+	s.roamingScans.leave(scan.Cursor)
+	if next != 0 {
+		s.roamingScans.arrive(next, skipped)
+	} else if len(skipped) > 0 {
+		s.confirmMap()
+		if handed = handedOver(s.node.Map()); slices.ContainsFunc(skipped, handed) {
+			// An abandoned scan's record would fail each new one that passes its cursor.
+			maps.DeleteFunc(s.roamingScans, func(_ uint64, scans scansAtCursor) bool { return slices.ContainsFunc(scans.skipped, handed) })
+			return 0, nil, errHeadsChanged
+		}
+	}
 	return next, names, nil
 }
 
