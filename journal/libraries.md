@@ -120,8 +120,12 @@ And node-redis can get a needless error after a reconnect, within an hour of a c
 
 The first test for a new cluster's node was wrong: it looked for a map with no chains, but a founder's first map has chains that await their first view.
 
-Left, by reading: a node-redis scan that has reconnected, and comes to the cursor of another scan on its new connection, takes that one's record.
-A folder that is put back to an older copy, at the same address, forgets the chains for which it has stood in since.
+Two cases are left, and no node can see either:
+
+- A node-redis scan has lost its record, at a reconnect or to another scan's error, and goes on from the very cursor at which a newer scan waits.
+  Those are the bytes of the newer scan going on. Only a mark in the cursor could tell them apart, and [that did harm](bugs/relay_node_redis_cursor_loses_keys.md).
+- A folder is put back to an older state that [does not show as a copy](../internal/sys/origin/origin.go), such as a snapshot of its whole device.
+  It has forgotten the chains for which it has stood in since, and looks like a restart. A copy that does show covers every chain.
 
 ## Tenants
 

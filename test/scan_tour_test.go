@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"os"
 	"slices"
 	"testing"
 
@@ -80,6 +81,14 @@ func TestANodeScansEveryChainUnlessItsFolderHasServedAtItsAddress(t *testing.T) 
 			newcomer, err := c.AddNode()
 			must(t, err)
 			return newcomer
+		},
+		"a copy of its folder": func(t *testing.T, c *cluster.Cluster, other *cluster.Process) *cluster.Process {
+			must(t, other.Stop())
+			original := other.Dir + ".original"
+			must(t, os.Rename(other.Dir, original))
+			must(t, os.CopyFS(other.Dir, os.DirFS(original)))
+			must(t, other.Start())
+			return other
 		},
 		"a new address": func(t *testing.T, c *cluster.Cluster, other *cluster.Process) *cluster.Process {
 			must(t, other.Stop())
