@@ -22,7 +22,7 @@ All that is marked *measured* ran on four cores of a busy machine, with the data
 | ioredis 5.8.2 | `ioredis` | **900** |
 | iovalkey 0.4.0, redis-rb 4.8.0 | none | **900** |
 | go-redis 9.24, rueidis 1.0.80, node-redis 6.4, redis-py 4.3 (no cluster mode) | all but redis-py | 700, and an error |
-| phpredis 5.3.7 | none | 700, and an error |
+| phpredis 5.3.7 | none | 700, and an error. But [another story loses it](bugs/ferry_phpredis_watch_goes_elsewhere.md) |
 
 The manual had said that ioredis cannot hold a `WATCH` *in cluster mode*. That was a wrong guess: its plain client reconnects unseen too.
 Jedis, Lettuce and StackExchange.Redis could not be installed.
@@ -30,7 +30,7 @@ Jedis, Lettuce and StackExchange.Redis could not be installed.
 | Option (reasoned) | Verdict |
 |---|---|
 | Abort every `EXEC` for a while after a new head | A program may wait any time after its `WATCH`, so no while is enough |
-| Allow `WATCH` only to libraries that are known to keep it | It would refuse redis-py 4, phpredis and `redis-cli`, which are safe and give no name |
+| Allow `WATCH` only to libraries that are known to keep it | It would refuse redis-py 4, phpredis's plain client and `redis-cli`, which are safe and give no name |
 | **Refuse `WATCH` to the names that were seen to lose it** | Chosen. The first test of a program fails, and not its first failover |
 
 A refused `WATCH` also aborts that connection's next `EXEC` of the slot, for a caller who ignores the error.
@@ -135,6 +135,28 @@ To show each tag that a pattern *could* match would leak: `{*:t2}*` matches `{p:
 The guess from an entry's other changes went, and with it the repeated `TAGERASE`.
 
 A scan's pages [count the keys that it passes over](bugs/tenants_scan_shows_others_keys.md), whatever its cursor hides. So a category no longer grants a tenant any scan.
+
+## Independent testing
+
+go-redis, rueidis, node-redis, ioredis, redis-py, phpredis and the Go client ran side by side on five nodes and 20 chains, on a crowded machine.
+They checked the order of pipelines of several slots, and that no two `WATCH`es on 40 wallets had confirmed the same balance. Each story ran once.
+
+**Found,** and all but the last two are mended:
+
+- [phpredis's replies shifted](bugs/ferry_phpredis_replies_shift.md) after a failed `EXEC`, and it overwrote wallets.
+- Two node-redis scans on one client both failed, every time, for an hour after any change of heads: the first to leave a cursor took the record along.
+  The second could also take a later scan's record, and miss keys. Records now count their scans. With six tours at a time, after a restart had ended, 38 of 50 failed before, and 0 of 24 after.
+- A client whose map was older than the former heads got no `MOVED` at a planned stop, since its first key made it seem to have no map. That is the usual client, at every deploy but the first.
+  With the hour cut to 4 s, four stops gave go-redis's pipelines, rueidis and node-redis 16 refused connections, broken ones or timeouts, against node-redis's `WATCH` alone in `e1856781`.
+  Now each connection gets its first `MOVED`, and the same run had two broken connections. A client with no cluster mode pays for that with one slot, as it did in `e1856781`.
+- A copied folder's `SCAN` covered only what the copy knew of.
+- phpredis's cluster client [can lose a `WATCH`](bugs/ferry_phpredis_watch_goes_elsewhere.md), and [crashes](bugs/ferry_phpredis_crashes_at_moved.md) when its region's only node stops.
+
+**Held:** order and guards through planned stops and crashes, with and without regions, and for all but phpredis on the old nodes amid a roll from `e1856781` and back.
+Tenants' feeds had each of their own erasures once and no other's, though an old member still repeats or omits some. 33 ways to pass a limit in an `EXEC` applied nothing.
+After a restart, a crash, a drain and a split, the Go client stopped forwarding within 10 s, as before, and `picket bench` within 4 s. `compare/` uses the bench's router.
+
+**As before:** rueidis's `Dedicated` and node-redis's `getNodeClientForKey` hand a `MOVED` to their caller.
 
 ## Lines
 

@@ -40,7 +40,7 @@ func (p *picketReader) node(ctx context.Context) (*shard, error) {
 func (p *picketReader) connectNext(ctx context.Context) (*shard, error) {
 	addrs := p.options.InitAddress
 	p.options.InitAddress = slices.Concat(addrs[1:], addrs[:1])
-	// A connection that has asked for the map is sent MOVED as a hint, so another one reads.
+	// A stopping node says MOVED to every read on a connection that has asked for the map, so another one reads.
 	guide, err := connect(p.options, addrs[0])
 	if err != nil {
 		return nil, err
