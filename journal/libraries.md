@@ -148,7 +148,8 @@ They checked the order of pipelines of several slots, and that no two `WATCH`es 
   The second could also take a later scan's record, and miss keys. Records now count their scans. With six tours at a time, after a restart had ended, 38 of 50 failed before, and 0 of 24 after.
 - A client whose map was older than the former heads got no `MOVED` at a planned stop, since its first key made it seem to have no map. That is the usual client, at every deploy but the first.
   With the hour cut to 4 s, four stops gave go-redis's pipelines, rueidis and node-redis 16 refused connections, broken ones or timeouts, against node-redis's `WATCH` alone in `e1856781`.
-  Now each connection gets its first `MOVED`, and the same run had two broken connections. A client with no cluster mode pays for that with one slot, as it did in `e1856781`.
+  Now each connection gets its first `MOVED`, and the same run had two broken connections. A client with no cluster mode pays for that with one slot on each connection, unless it uses the second port.
+  As its node stopped, a plain go-redis client on 5,000 keys failed 10 calls, and one on four keys 382. That was 20 and 565 in `e1856781`, and none in a run before this mend.
 - A copied folder's `SCAN` covered only what the copy knew of.
 - phpredis's cluster client [can lose a `WATCH`](bugs/ferry_phpredis_watch_goes_elsewhere.md), and [crashes](bugs/ferry_phpredis_crashes_at_moved.md) when its region's only node stops.
 
