@@ -153,7 +153,7 @@ They checked the order of pipelines of several slots, and that no two `WATCH`es 
 - A copied folder's `SCAN` covered only what the copy knew of.
 - phpredis's cluster client [can lose a `WATCH`](bugs/ferry_phpredis_watch_goes_elsewhere.md), and [crashes](bugs/ferry_phpredis_crashes_at_moved.md) when its region's only node stops.
 
-**Held:** order and guards through planned stops and crashes, with and without regions, and for all but phpredis on the old nodes amid a roll from `e1856781` and back.
+**Held:** order and guards through planned stops and crashes, with and without regions; through a pause, two stops at once, splits and merges; and for all but phpredis on the old nodes amid a roll from `e1856781` and back.
 Tenants' feeds had each of their own erasures once and no other's, though an old member still repeats or omits some. 33 ways to pass a limit in an `EXEC` applied nothing.
 After a restart, a crash, a drain and a split, the Go client stopped forwarding within 10 s, as before, and `picket bench` within 4 s. `compare/` uses the bench's router.
 
