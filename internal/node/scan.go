@@ -44,7 +44,7 @@ func (n *node) inheritScans(m *view.Map) error {
 		arrived = len(n.store.Chains()) == 0 && !isFounder(m, n.Info.Name)
 	}
 	arrived = arrived || n.restored.Load() // An old copy lacks the chains for which the node has stood in since.
-	if n.session.LostFolder() { // Once the folder is claimed, no manager would say so again.
+	if n.session.LostFolder() {            // Once the folder is claimed, no manager would say so again.
 		if err := n.server.StandInForAll(); err != nil {
 			return err
 		}
