@@ -13,8 +13,10 @@ import (
 
 const mapSummaryFile = "recollection.json"
 
-// loadSaved loads what an earlier run kept of the map.
+// loadSaved loads what an earlier run kept of the map. The node's port is open by then, so a bar or a notice may come meanwhile.
 func (s *Session) loadSaved() (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.mapSummary, err = load[view.MapSummary](s.options.Dir, mapSummaryFile); err == nil {
 		s.history, err = load[view.History](s.options.Dir, historyFile)
 	}
