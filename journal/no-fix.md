@@ -11,5 +11,6 @@ Each proof gives two histories that look the same to the cluster, and need oppos
 | [A start with all clocks ahead by under 15 minutes](bugs/clocks_wrong_together.md) | It looks like an outage of that length, after which those keys must go |
 | [A library spreads a pipeline over connections](bugs/apps_safe_pipelines_reordered.md) | A node sees one command on one connection, just as from a caller who sent only that. Nothing says what came before |
 | [A library with no name loses its `WATCH`](libraries.md#watch) | Its `EXEC` on a new connection is the very bytes of a transaction that wants no guard |
+| [A tour of `SCAN` on a snapshot, or at another scan's cursor](libraries.md#tours) | A snapshot of a device looks like the device. A scan that has reconnected sends the very bytes of the one whose cursor it has reached |
 | [A repeat by a user who has lost the right](bugs/tenants_item4_paid_order_gets_noperm.md) | A retry and a probe by the barred user are the same bytes. The first reply would give data to both |
 | [A repeat whose receipt is from `07516e4a`, and whose script is forgotten](bugs/studio_paid_pull_repeat_gets_noscript.md) | The receipt's digest needs the source, so the same script and another look alike. Sending the source gets the first reply |
