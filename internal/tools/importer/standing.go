@@ -27,7 +27,7 @@ var (
 
 // upheavals are the commands that can take keys from a server, or give it others, with no client's write to those keys.
 var upheavals = []string{"flushall", "flushdb", "swapdb", "replicaof", "slaveof", "failover", "migrate", "restore-asking",
-	"cluster|setslot", "cluster|addslots", "cluster|addslotsrange", "cluster|reset"}
+	"cluster|setslot", "cluster|addslots", "cluster|addslotsrange", "cluster|reset", "cluster|flushslot"}
 
 // askStanding returns the requests for standingIn. Redis 6 gives one section of INFO at a time.
 func (s *shard) askStanding() [][]string {
@@ -55,15 +55,7 @@ func (s *shard) standingIn(replies []rueidis.RedisResult) (string, error) {
 	if s.isPicket {
 		return info["run_id"], nil
 	}
-	facts := []string{info["run_id"], info["role"], info["evicted_keys"], info["cmdstat_config|resetstat"], markIn(info)}
-	if info["role"] == "master" {
-		facts = append(facts, info["total_net_repl_input_bytes"]) // It grows only while the server is a replica.
-	} else {
-		facts = append(facts, info["master_replid"])
-	}
-	for _, name := range upheavals {
-		facts = append(facts, fmt.Sprint(integer(parseFields(info["cmdstat_"+name])["calls"]))) // A refused call makes a line with 0.
-	}
+	facts := factsIn(info)
 	if s.inCluster {
 		nodes, _ := replies[len(replies)-1].ToString()
 		held, err := epochAndSlots(nodes)
@@ -73,6 +65,20 @@ func (s *shard) standingIn(replies []rueidis.RedisResult) (string, error) {
 		facts = append(facts, held...)
 	}
 	return strings.Join(facts, " "), nil
+}
+
+// factsIn returns the part of a standing that INFO gives.
+func factsIn(info map[string]string) []string {
+	facts := []string{info["run_id"], info["role"], info["evicted_keys"], info["cmdstat_config|resetstat"], markIn(info)}
+	if info["role"] == "master" {
+		facts = append(facts, info["total_net_repl_input_bytes"]) // It grows only while the server is a replica.
+	} else {
+		facts = append(facts, info["master_replid"])
+	}
+	for _, name := range upheavals {
+		facts = append(facts, fmt.Sprint(integer(parseFields(info["cmdstat_"+name])["calls"]))) // A refused call makes a line with 0.
+	}
+	return facts
 }
 
 // epochAndSlots reads a node's own line of CLUSTER NODES. It fails if a slot is on its way to or from the node,

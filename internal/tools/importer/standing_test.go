@@ -3,6 +3,7 @@ package importer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -152,6 +153,14 @@ func TestASecondResetThatLooksLikeTheFirstShows(t *testing.T) {
 		}
 		return false
 	})
+}
+
+// Valkey 9 names a flushed slot's keys as if clients had deleted them, and only this line tells otherwise.
+func TestTheFlushOfOneSlotChangesTheStanding(t *testing.T) {
+	const line = "cmdstat_cluster|flushslot:calls=1,usec=97,usec_per_call=97.00,rejected_calls=0,failed_calls=0"
+	if slices.Equal(factsIn(infoIn("")), factsIn(infoIn(line))) {
+		t.Error("the standing is as before")
+	}
 }
 
 func TestASourceThatMayEvictIsRefused(t *testing.T) {
