@@ -76,6 +76,8 @@ func spoolLines(ctx context.Context, lines io.Reader, sorted *spool) error {
 		err := decoder.Decode(&line)
 		if errors.As(err, new(*json.UnmarshalTypeError)) || err == jsonline.ErrNoWord || err == nil && len(line) < 3 {
 			err = errors.New(`it is not an array of a command, a key and more, such as ["SET","wallet","100"], with strings, numbers or {"base64":"..."}`)
+		} else if err == io.ErrUnexpectedEOF {
+			err = errors.New("the file ends inside it, so its key may be only a part; to load the rest, leave out all of that key's lines")
 		}
 		if err == io.EOF && marks.IsCutShort() {
 			return refuse("the export was cut short: it has only one of its first and last lines; nothing was imported. " +

@@ -71,9 +71,10 @@ func TestAFileThatIsCutShortOrDamagedIsRefusedWithTheCause(t *testing.T) {
 		lines[0] + export.String(): "cut short",
 		strings.Replace(wide, "?\x00", "\x3d\xd8", 1): "surrogate",
 		strings.Replace(wide, "?\x00", "\x00\xdc", 1): "surrogate",
-		wide[2:]:           "UTF-16",
-		"\x1f\x8b\x08\x00": "gzip",
-		"REDIS0010":        "RDB",
+		wide[2:]:                            "UTF-16",
+		"\x1f\x8b\x08\x00":                  "gzip",
+		`["SET","a","1"] ["HSET","bag","sw`: "may be only a part",
+		"REDIS0010":                         "RDB",
 		strings.Repeat("\ufeff"+export.String(), 2): "joined",
 	} {
 		if _, err := Load(t.Context(), s.Options, iotest.OneByteReader(strings.NewReader(text))); !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), cause) {

@@ -1,9 +1,10 @@
 package importer
 
 import (
-	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -20,13 +21,15 @@ type replaced struct {
 	dir    string
 	notice func(string)
 
-	mu    sync.Mutex
-	file  *os.File
-	out   *bufio.Writer
-	added int // keys
+	mu   sync.Mutex
+	file *os.File
+	// waiting has whole keys, and goes to the file in one write. So a kill between writes leaves a file that can be loaded.
+	waiting []byte
+	added   int // keys
 
 	syncing sync.Mutex
 	synced  int
+	size    int64 // of the file
 	failure error // of a sync, which a later one need not report again
 }
 
@@ -43,17 +46,8 @@ func (r *replaced) save(c *contents) error {
 }
 
 func (r *replaced) add(c *contents) (number int, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.file == nil {
-		file, err := os.CreateTemp(r.dir, "replaced-"+time.Now().UTC().Format("20060102T150405Z")+"-*.jsonl")
-		if err = cmp.Or(err, durable.SyncDir(r.dir)); err != nil {
-			return 0, err
-		}
-		r.file, r.out = file, bufio.NewWriter(file)
-		r.notice(fmt.Sprintf("Picket's keys are saved in %s before they are replaced. `picket import --from` reads that file.", file.Name()))
-	}
-	lines := json.NewEncoder(r.out)
+	var text bytes.Buffer
+	lines := json.NewEncoder(&text)
 	c.export(func(words ...string) {
 		line := make([]jsonline.Word, len(words))
 		for i, word := range words {
@@ -61,8 +55,22 @@ func (r *replaced) add(c *contents) (number int, err error) {
 		}
 		err = cmp.Or(err, lines.Encode(line))
 	})
+	if err != nil {
+		return 0, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.file == nil {
+		file, err := os.CreateTemp(r.dir, "replaced-"+time.Now().UTC().Format("20060102T150405Z")+"-*.jsonl")
+		if err = cmp.Or(err, durable.SyncDir(r.dir)); err != nil {
+			return 0, err
+		}
+		r.file = file
+		r.notice(fmt.Sprintf("Picket's keys are saved in %s before they are replaced. `picket import --from` reads that file.", file.Name()))
+	}
+	r.waiting = append(r.waiting, text.Bytes()...)
 	r.added++
-	return r.added, err
+	return r.added, nil
 }
 
 func (r *replaced) syncThrough(number int) error {
@@ -70,11 +78,21 @@ func (r *replaced) syncThrough(number int) error {
 	defer r.syncing.Unlock()
 	if r.failure == nil && r.synced < number {
 		r.mu.Lock()
-		r.synced, r.failure = r.added, r.out.Flush()
+		keys := r.waiting
+		r.synced, r.waiting = r.added, nil
 		r.mu.Unlock()
-		r.failure = cmp.Or(r.failure, r.file.Sync())
+		r.failure = r.write(keys)
 	}
 	return r.failure
+}
+
+// write leaves none of the keys in the file if it cannot write them all, as on a full disk.
+func (r *replaced) write(keys []byte) error {
+	if _, err := r.file.Write(keys); err != nil {
+		return errors.Join(err, r.file.Truncate(r.size))
+	}
+	r.size += int64(len(keys))
+	return r.file.Sync()
 }
 
 func (r *replaced) close() {
