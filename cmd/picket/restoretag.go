@@ -1,14 +1,17 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"filippo.io/age"
 	"github.com/google/uuid"
 
 	"github.com/tallow-arcade/picket/internal/sys/durable"
@@ -21,24 +24,58 @@ type replacedFlags struct {
 }
 
 // saver returns [backup.Options.SaveReplaced]. The file's name does not tell whose keys it has.
-func (f replacedFlags) saver() func(lines []byte) error {
+// It is encrypted if there are identities, since whoever encrypts backups wants no player's keys in the clear.
+func (f replacedFlags) saver(identities []age.Identity) func(lines []byte) error {
 	if f.NoSave {
 		return nil
 	}
 	path := filepath.Join(f.SaveTo, fmt.Sprintf("replaced-%s-%.8s.jsonl", time.Now().UTC().Format("20060102T150405Z"), uuid.NewString()))
+	howToLoad := "unencrypted. `picket import --replace --from FILE` puts them back"
+	if len(identities) > 0 {
+		path += ".age"
+		howToLoad = "encrypted for --identity. `age -d -i IDENTITY FILE | picket import --replace --from -` puts them back"
+	}
 	isThere := false
-	return func(lines []byte) error {
+	return func(lines []byte) (err error) {
 		if len(lines) == 0 && !isThere {
 			return nil
-		} else if err := durable.ReplaceFile(path, lines); err != nil {
+		}
+		if len(identities) > 0 {
+			if lines, err = encryptFor(identities, lines); err != nil {
+				return err
+			}
+		}
+		if err := durable.ReplaceFile(path, lines); err != nil {
 			return fmt.Errorf("%w; give another folder as --save-to", err)
 		}
 		if !isThere {
-			fmt.Printf("The keys that are replaced are saved in %s, unencrypted. `picket import --from` reads that file.\n", path)
+			fmt.Printf("The keys that are replaced are saved in %s, %s.\n", path, howToLoad)
 		}
 		isThere = true
 		return nil
 	}
+}
+
+// encryptFor leaves out the classic identities if any is post-quantum, since age does not mix the two.
+func encryptFor(identities []age.Identity, plain []byte) ([]byte, error) {
+	var classic, hybrid []age.Recipient
+	for _, identity := range identities {
+		switch identity := identity.(type) {
+		case *age.X25519Identity:
+			classic = append(classic, identity.Recipient())
+		case *age.HybridIdentity:
+			hybrid = append(hybrid, identity.Recipient())
+		}
+	}
+	recipients := classic
+	if len(hybrid) > 0 {
+		recipients = hybrid
+	}
+	encrypted, err := age.EncryptReader(bytes.NewReader(plain), recipients...)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(encrypted)
 }
 
 // restoreTag lists the writes that are undone before any change, and afterwards those that came meanwhile.
@@ -50,7 +87,7 @@ func (c *restoreCommand) restoreTag(ctx context.Context, o backup.Options) (*bac
 		shown = backup.UndoneWrites{Txns: m.Writes.Txns, Plain: maps.Clone(m.Writes.Plain)}
 		listTransfers(m)
 	}
-	o.SaveReplaced = c.saver()
+	o.SaveReplaced = c.saver(o.Identities)
 	m, err := backup.RestoreTag(ctx, o, c.Location, c.Tag)
 	if err != nil {
 		return nil, err

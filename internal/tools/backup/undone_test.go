@@ -1,12 +1,16 @@
 package backup_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"filippo.io/age"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
@@ -53,6 +57,36 @@ func TestATagsRestoreNamesWhatItUndoesAndSavesTheKeys(t *testing.T) {
 	s.expectNumber("{ann}coins", 100)
 	expectSaved(t, saves, `["SET","{ann}coins","5090"]`, `["XADD","{ann}ledger","1-1","coins","5000"]`, `["SET","{ann}visits","2"]`)
 	s.expectOutput([]string{"1 TXNs since the cut", "do not put it right twice"}, "restore", dir, "--tag", "{ann}", "--no-save", "--save-to", saves+"/missing")
+}
+
+func TestTheSavedKeysAreEncryptedIfTheBackupIs(t *testing.T) {
+	s := start(t, withChains(1))
+	classic, err := age.GenerateX25519Identity()
+	must(t, err)
+	hybrid, err := age.GenerateHybridIdentity()
+	must(t, err)
+	// The file has keys of both kinds, which age does not let one encrypt to together.
+	identities := filepath.Join(t.TempDir(), "key.txt")
+	for first, recipient := range map[fmt.Stringer]age.Recipient{classic: classic.Recipient(), hybrid: hybrid.Recipient()} {
+		must(t, os.WriteFile(identities, fmt.Appendf(nil, "%s\n%s\n%s\n", first, classic, hybrid), 0o600))
+		dir, saves, options := t.TempDir(), t.TempDir(), s.options()
+		options.Recipients = []age.Recipient{recipient}
+		_, err := backup.Take(clustertest.Context(t), options, dir)
+		must(t, err)
+		s.commit(client.NewTxn().Set("{ann}mail", "secret"))
+		s.expectOutput([]string{"age -d"}, "restore", dir, "--tag", "{ann}", "--save-to", saves, "--identity", identities)
+		paths, _ := filepath.Glob(saves + "/*")
+		if len(paths) != 1 {
+			t.Fatalf("the saved keys are in %q", paths)
+		}
+		saved, err := os.ReadFile(paths[0])
+		must(t, err)
+		plain, err := age.Decrypt(bytes.NewReader(saved), classic, hybrid)
+		must(t, err)
+		if lines, err := io.ReadAll(plain); err != nil || !bytes.Contains(lines, []byte(`["SET","{ann}mail","secret"]`)) {
+			t.Errorf("got %s, and %v", lines, err)
+		}
+	}
 }
 
 // The large tag is restored in many entries, under a seal.
