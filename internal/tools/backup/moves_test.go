@@ -95,29 +95,29 @@ func TestBackupsAndAnArchiveGoThroughSplitsAndMerges(t *testing.T) {
 		var lines strings.Builder
 		exported, err := backup.Export(clustertest.Context(t), options, from.dir, "*", &lines)
 		must(t, err)
-		// The restore has finished the pending transfers, which only adds their goods to wallets. Both totals are exact.
-		wallets, inFlight := map[string]int64{}, int64(0)
+		// The restore has finished the pending transfers. So each wallet has gained the gifts to it that were only taken.
+		wallets, total := map[string]int64{}, int64(0)
 		for line := range strings.Lines(lines.String()) {
 			var words []any
 			must(t, json.Unmarshal([]byte(line), &words))
-			amount, _ := strconv.ParseInt(fmt.Sprint(words[len(words)-1]), 10, 64)
-			if words[0] == "PENDING" {
-				inFlight += amount
-			} else if words[0] == "SET" {
+			last := fmt.Sprint(words[len(words)-1])
+			amount, _ := strconv.ParseInt(last, 10, 64)
+			switch {
+			case words[0] == "SET" && strings.HasSuffix(fmt.Sprint(words[1]), "coins"):
 				wallets[fmt.Sprint(words[1])] += amount
+				total += amount
+			case words[0] != "PENDING":
+			case words[4] == "INCRBY":
+				total += amount
+			case words[3] == "TAKEN":
+				wallets[strings.Fields(last)[3]]++ // The steps are 4 GIVE FROM TO 1.
 			}
 		}
-		total := inFlight
 		for n := range traders {
-			has, err := fresh.store.GetInt(clustertest.Context(t), wallet(n))
-			must(t, err)
-			total += wallets[wallet(n)]
-			if has < wallets[wallet(n)] {
-				t.Errorf("export %d has %d in %s, and the restore %d", i, wallets[wallet(n)], wallet(n), has)
-			}
+			fresh.expectNumber(wallet(n), wallets[wallet(n)])
 		}
 		if total != traders*each || exported.Keys != int64(keys) {
-			t.Errorf("export %d has %d keys of %d, and %d coins, of which %d are in flight", i, exported.Keys, keys, total, inFlight)
+			t.Errorf("export %d has %d keys of %d, and %d coins", i, exported.Keys, keys, total)
 		}
 		fresh.KillAll()
 	}
