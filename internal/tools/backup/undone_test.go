@@ -114,6 +114,30 @@ func TestAWriteJustBeforeATagsRestoreIsNamedAndSaved(t *testing.T) {
 	}
 }
 
+// The tag's old chain drops its rows, which must not pass for clients' deletions.
+//
+//ci:long
+func TestASplitJustBeforeATagsRestoreEmptiesNoSavedKey(t *testing.T) {
+	const coins = "{p}coins" // Its slot is in the upper half.
+	dir, s := t.TempDir(), start(t, withChains(1))
+	s.commit(client.NewTxn().Set(coins, "100"))
+	s.expectOutput(nil, "backup", dir)
+	s.commit(client.NewTxnWithID("paid").IncrBy(coins, 5))
+	options, saved := s.options(), ""
+	options.SaveReplaced = func(lines []byte) error { saved = string(lines); return nil }
+	options.Listed = func(*backup.Mended) {
+		s.reshape(2, func() {})
+		eventually(t, "the old chain has dropped the rows", func() bool { return keysIn(s.states()) == 1 })
+		s.commit(client.NewTxnWithID("late").IncrBy(coins, 1))
+	}
+	mended, err := backup.RestoreTag(clustertest.Context(t), options, dir, coins)
+	must(t, err)
+	s.expectNumber(coins, 100)
+	if !strings.Contains(saved, `coins","105"]`) || len(mended.Writes.Txns) != 2 || !strings.Contains(fmt.Sprint(mended.Unlisted), "may lack the last writes") {
+		t.Errorf("it has saved %q, and lists %v, and %v", saved, mended.Writes, mended.Unlisted)
+	}
+}
+
 func TestWithNoHistorySinceTheCutATagsRestoreWaitsForConsentAndStillSaves(t *testing.T) {
 	dir, saves := t.TempDir(), t.TempDir()
 	other, s := start(t, withChains(1)), start(t, withChains(1))

@@ -1,9 +1,13 @@
 package importer
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
+	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -114,5 +118,46 @@ func TestAReplicaThatIsPromotedEndsTheRun(t *testing.T) {
 	s.setFence(fenceHeight)
 	if err := f.expectEnd(want); !errors.Is(err, errPromoted) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A proxy leaves the follower's connections with the fenced master, and leads new ones to a server that takes writes.
+func TestAnAddressThatLeadsElsewhereEndsTheRun(t *testing.T) {
+	s := newSides(t)
+	other, isFlipped := s.startRedis("6381"), new(atomic.Bool)
+	s.Source.DialCtxFn = func(ctx context.Context, addr string, dialer *net.Dialer, _ *tls.Config) (net.Conn, error) {
+		if isFlipped.Load() {
+			addr = other.Options().Addr
+		}
+		return dialer.DialContext(ctx, "tcp", addr)
+	}
+	s.run(s.redis, "SET wallet 1")
+	want, f := s.dump(s.redis), s.follow()
+	f.reach(Safe)
+	s.setFence(fenceHeight)
+	s.run(other, "SET wallet 2")
+	isFlipped.Store(true)
+	if err := f.expectEnd(want); !errors.Is(err, errSourceChanged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// Each verdict makes a new connection after its round, and that is when the fence is lifted.
+func TestAFenceThatIsLiftedDuringARoundIsNotSafe(t *testing.T) {
+	s := newSides(t)
+	s.Source.DialCtxFn = func(ctx context.Context, addr string, dialer *net.Dialer, _ *tls.Config) (net.Conn, error) {
+		s.redis.ConfigSet(ctx, "min-replicas-to-write", "0")
+		return dialer.DialContext(ctx, "tcp", addr)
+	}
+	s.reported = func(status Status) {
+		if status.State == Safe {
+			t.Error(status)
+		}
+	}
+	f := s.follow()
+	f.verdict()
+	for range 3 {
+		s.setFence(fenceHeight)
+		f.verdict()
 	}
 }
