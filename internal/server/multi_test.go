@@ -136,6 +136,7 @@ func TestAWatchedExecThatCannotRunIsAborted(t *testing.T) {
 func TestNoMovedComesBetweenAWatchAndItsExec(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		client := c.connect("d").send("READONLY").want("+OK").send("WATCH b").want("+OK")
+		c.nodes["d"].server.commands.Draining.Store(true)
 		client.send("GET b").want("$-1").send("MULTI").want("+OK").send("SET b 1").want("+QUEUED").send("EXEC").want("*1 +OK")
 		client.send("GET b").want("-MOVED...")
 	})
@@ -224,5 +225,17 @@ func TestASessionsOwnRepliesAreNotSentToTheHead(t *testing.T) {
 		client.send("MULTI", "PING", "MGET b {b}none b", "ECHO hi", "GET b", "GET b", "PING", "EXEC").want("+OK", queued, queued, queued, queued, queued, queued).
 			want("*6 +PONG *3" + value + " $-1" + value + " $2 hi" + value + value + " +PONG")
 		client.send("WATCH b", "MULTI", "PING", "EXEC").want("+OK", "+OK", queued, "*1 +PONG")
+	})
+}
+
+func TestALibraryThatCanLoseAWatchGetsNone(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		for _, library := range []string{"GlideJS", "GlidePy", "ioredis", "ioredis(shop)"} {
+			client := c.connect("a").send("CLIENT SETINFO LIB-NAME " + library).want("+OK")
+			client.send("WATCH b", "MULTI", "SET b 1", "EXEC", "GET b").want("-ERR ...", "+OK", "+QUEUED", unwatched, "$-1")
+			client.send("MULTI", "SET f 1", "EXEC").want("+OK", "+QUEUED", "*1 +OK")
+		}
+		client := c.connect("a").send("CLIENT SETINFO LIB-NAME node-redis").want("+OK")
+		client.send("WATCH b", "MULTI", "SET b 1", "EXEC").want("+OK", "+OK", "+QUEUED", "*1 +OK")
 	})
 }
