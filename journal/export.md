@@ -33,7 +33,10 @@ Of 16 ways to save a small file, 11 were read rightly, and four that are not JSO
 
 ## Independent testing
 
-This was of the first design, and checked only the totals.
+Twenty backups of 11,000 sales with further payees, a third of them refused, were taken amid kills and a roll from `e1856781`. Each export's totals were exact with its
+`PENDING` lines. None had a ledger line that the cluster lacked, or a stage that the buyer's reply belied. All twenty had such lines, so none could be imported as it was.
+
+The test below was of the first design, and checked only the totals.
 
 32 connections sent 62,601 gifts and swaps among 24 players, of which a quarter were refused. Three nodes were killed or paused in turn, and once killed together.
 Nine backups each caught 23 to 61 transfers under way. Every export had exactly the 24,000 coins, with and without `--match`, and every whole one had the 48 items.

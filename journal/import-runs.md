@@ -62,6 +62,25 @@ A cluster of three masters and three replicas took about 40,000 increments and d
 Each fault ended the run, each later run asked first and changed nothing, and `safe` came 0.09 s after the fence. Picket then had exactly Redis's keys.
 That was one run on Redis 7.0.15 and one on Valkey 9.1, on a busy machine. Each later run listed 1,900 to 2,700 slots, so under such traffic the list shows a lost slot only by its share of deletions.
 
+## Independent testing
+
+It found two losses, and both are mended.
+
+- **Valkey 9's `CLUSTER FLUSHSLOT` passed for clients' deletions.** The follower deleted all 50 keys of the slot, with no question and no copy.
+  The standing now has that command's count. The weak point stays: the list of such commands is closed, and a new Redis may add one.
+- **A kill left the saved file ending inside a line,** in 2 of 8 runs. The import then refused the file, which had the only copy of deleted keys.
+  Keys now go to it whole, and a failed write is taken back. None of 40 kills tore it, nor did a full disk. A kill inside the write itself, or a power cut,
+  still can, and the refusal then says what to leave out. A file for each sync would be atomic, but a run could leave thousands.
+
+These held:
+
+- A proxy that flipped, dropped or alternated connections, and a Sentinel's failover, each while the old master was fenced, on Redis 7.0 and Valkey 9.1. None exited with 0.
+- A Valkey cluster took 32,000 writes through 18 faults: atomic migrations, also killed or there and back, failovers, empty restarts, and kills of the follower and of a node.
+  No key that clients had left alone went before consent, each of the 810 that went afterwards was in a file, and at the end the two sides were equal.
+- A follower took over the folder of `e1856781`, and ran through a roll, a roll back, the upgrade and a split.
+
+Two guards had no test: the look through the user's address, and the second look at the fence. They have now.
+
 ## Not mended
 
 A hash whose fields keep running out still [holds up the follower](bugs/weir_busy_hash_is_put_off.md), as does [a large one](bugs/sluice_large_busy_hash_stalls_all_keys.md).

@@ -31,3 +31,11 @@ If it dies in between, the file lacks those last writes.
 ## Measured
 
 Four connections sent TXNs to one wallet throughout each of four restores. Those named 1,057 to 1,597 TXNs. Each time the saved wallet was the cut's plus exactly those, and the final one was the cut's plus all the others.
+
+## Independent testing
+
+An encrypted backup's restore left the player's keys in the clear. The file is now encrypted for `--identity`.
+
+In 14 restores under TXNs, amid splits, kills and pauses, the named TXNs and the saved ones were exactly those that had been undone. One met the slot's move, and changed nothing.
+Restores on `e1856781` and on mixed clusters held too. With a read-only folder nothing was changed. Nor was it on a chain whose only copy was damaged, where the refusal takes 36 s and `--no-save` works.
+Of six runs on a tag of 14 MB that were killed and repeated, two had files that lacked their last 22 and 24 TXNs. All of those were named.
