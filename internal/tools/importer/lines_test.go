@@ -75,6 +75,7 @@ func TestAFileThatIsCutShortOrDamagedIsRefusedWithTheCause(t *testing.T) {
 		"\x1f\x8b\x08\x00":                  "gzip",
 		`["SET","a","1"] ["HSET","bag","sw`: "may be only a part",
 		"REDIS0010":                         "RDB",
+		"age-encryption.org/v1\n":           "age -d",
 		strings.Repeat("\ufeff"+export.String(), 2): "joined",
 	} {
 		if _, err := Load(t.Context(), s.Options, iotest.OneByteReader(strings.NewReader(text))); !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), cause) {

@@ -21,6 +21,8 @@ func textOf(file io.Reader) (io.Reader, error) {
 		return nil, err
 	case begins("\x1f\x8b"):
 		return nil, refuse("the file is compressed with gzip; pipe it through zcat, and give --from -")
+	case begins("age-en"):
+		return nil, refuse("the file is encrypted; pipe it through `age -d -i IDENTITY`, and give --from -")
 	case begins("REDIS"), begins("VALKEY"):
 		return nil, refuse("the file is an RDB file; start a Redis on it, and give that as --from")
 	case begins("\xff\xfe"):
