@@ -24,14 +24,14 @@ type replacedFlags struct {
 }
 
 // saver returns [backup.Options.SaveReplaced]. The file's name does not tell whose keys it has.
-// It is encrypted if there are identities, since whoever encrypts backups wants no player's keys in the clear.
-func (f replacedFlags) saver(identities []age.Identity) func(lines []byte) error {
+// It is encrypted if there are recipients, since whoever encrypts backups wants no player's keys in the clear.
+func (f replacedFlags) saver(recipients []age.Recipient) func(lines []byte) error {
 	if f.NoSave {
 		return nil
 	}
 	path := filepath.Join(f.SaveTo, fmt.Sprintf("replaced-%s-%.8s.jsonl", time.Now().UTC().Format("20060102T150405Z"), uuid.NewString()))
 	howToLoad := "unencrypted. `picket import --replace --from FILE` puts them back"
-	if len(identities) > 0 {
+	if len(recipients) > 0 {
 		path += ".age"
 		howToLoad = "encrypted for --identity. `age -d -i IDENTITY FILE | picket import --replace --from -` puts them back"
 	}
@@ -40,8 +40,8 @@ func (f replacedFlags) saver(identities []age.Identity) func(lines []byte) error
 		if len(lines) == 0 && !isThere {
 			return nil
 		}
-		if len(identities) > 0 {
-			if lines, err = encryptFor(identities, lines); err != nil {
+		if len(recipients) > 0 {
+			if lines, err = encrypt(lines, recipients); err != nil {
 				return err
 			}
 		}
@@ -56,21 +56,17 @@ func (f replacedFlags) saver(identities []age.Identity) func(lines []byte) error
 	}
 }
 
-// encryptFor leaves out the classic identities if any is post-quantum, since age does not mix the two.
-func encryptFor(identities []age.Identity, plain []byte) ([]byte, error) {
-	var classic, hybrid []age.Recipient
+// recipientsOf leaves out classic keys, which open no backup.
+func recipientsOf(identities []age.Identity) (recipients []age.Recipient) {
 	for _, identity := range identities {
-		switch identity := identity.(type) {
-		case *age.X25519Identity:
-			classic = append(classic, identity.Recipient())
-		case *age.HybridIdentity:
-			hybrid = append(hybrid, identity.Recipient())
+		if hybrid, ok := identity.(*age.HybridIdentity); ok {
+			recipients = append(recipients, hybrid.Recipient())
 		}
 	}
-	recipients := classic
-	if len(hybrid) > 0 {
-		recipients = hybrid
-	}
+	return recipients
+}
+
+func encrypt(plain []byte, recipients []age.Recipient) ([]byte, error) {
 	encrypted, err := age.EncryptReader(bytes.NewReader(plain), recipients...)
 	if err != nil {
 		return nil, err
@@ -87,7 +83,7 @@ func (c *restoreCommand) restoreTag(ctx context.Context, o backup.Options) (*bac
 		shown = backup.UndoneWrites{Txns: m.Writes.Txns, Plain: maps.Clone(m.Writes.Plain)}
 		listTransfers(m)
 	}
-	o.SaveReplaced = c.saver(o.Identities)
+	o.SaveReplaced = c.saver(recipientsOf(o.Identities))
 	m, err := backup.RestoreTag(ctx, o, c.Location, c.Tag)
 	if err != nil {
 		return nil, err

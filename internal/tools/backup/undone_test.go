@@ -60,32 +60,26 @@ func TestATagsRestoreNamesWhatItUndoesAndSavesTheKeys(t *testing.T) {
 }
 
 func TestTheSavedKeysAreEncryptedIfTheBackupIs(t *testing.T) {
-	s := start(t, withChains(1))
-	classic, err := age.GenerateX25519Identity()
+	dir, saves, keyFile, s := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "key.txt"), start(t, withChains(1))
+	identity, err := age.GenerateHybridIdentity()
 	must(t, err)
-	hybrid, err := age.GenerateHybridIdentity()
+	must(t, os.WriteFile(keyFile, []byte(identity.String()), 0o600))
+	options := s.options()
+	options.Recipients = []age.Recipient{identity.Recipient()}
+	_, err = backup.Take(clustertest.Context(t), options, dir)
 	must(t, err)
-	// The file has keys of both kinds, which age does not let one encrypt to together.
-	identities := filepath.Join(t.TempDir(), "key.txt")
-	for first, recipient := range map[fmt.Stringer]age.Recipient{classic: classic.Recipient(), hybrid: hybrid.Recipient()} {
-		must(t, os.WriteFile(identities, fmt.Appendf(nil, "%s\n%s\n%s\n", first, classic, hybrid), 0o600))
-		dir, saves, options := t.TempDir(), t.TempDir(), s.options()
-		options.Recipients = []age.Recipient{recipient}
-		_, err := backup.Take(clustertest.Context(t), options, dir)
-		must(t, err)
-		s.commit(client.NewTxn().Set("{ann}mail", "secret"))
-		s.expectOutput([]string{"age -d"}, "restore", dir, "--tag", "{ann}", "--save-to", saves, "--identity", identities)
-		paths, _ := filepath.Glob(saves + "/*")
-		if len(paths) != 1 {
-			t.Fatalf("the saved keys are in %q", paths)
-		}
-		saved, err := os.ReadFile(paths[0])
-		must(t, err)
-		plain, err := age.Decrypt(bytes.NewReader(saved), classic, hybrid)
-		must(t, err)
-		if lines, err := io.ReadAll(plain); err != nil || !bytes.Contains(lines, []byte(`["SET","{ann}mail","secret"]`)) {
-			t.Errorf("got %s, and %v", lines, err)
-		}
+	s.commit(client.NewTxn().Set("{ann}mail", "secret"))
+	s.expectOutput([]string{"age -d"}, "restore", dir, "--tag", "{ann}", "--save-to", saves, "--identity", keyFile)
+	paths, _ := filepath.Glob(saves + "/*")
+	if len(paths) != 1 {
+		t.Fatalf("the saved keys are in %q", paths)
+	}
+	saved, err := os.ReadFile(paths[0])
+	must(t, err)
+	plain, err := age.Decrypt(bytes.NewReader(saved), identity)
+	must(t, err)
+	if lines, err := io.ReadAll(plain); err != nil || !bytes.Contains(lines, []byte(`["SET","{ann}mail","secret"]`)) {
+		t.Errorf("got %s, and %v", lines, err)
 	}
 }
 
