@@ -81,7 +81,8 @@ func Follow(ctx context.Context, o FollowOptions) (_ Status, err error) {
 	defer giveUp()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastLook, giveUp) })()
 	if err = f.run(working); err != nil {
-		f.board.update(func(s *Status) { s.State = min(s.State, Following) })
+		// The last verdict no longer stands, and the source may have been fenced since.
+		f.board.update(func(s *Status) { s.State, s.Unfenced = min(s.State, Following), "" })
 	}
 	if working.Err() != nil { // Its last look has taken too long.
 		err = nil

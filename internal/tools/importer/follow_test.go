@@ -145,7 +145,7 @@ func (f *following) expectEnd(want map[string]string) error {
 		return ended
 	})
 	status, err := f.stop()
-	if err == nil || status.State > Following {
+	if err == nil || status.State > Following || status.Unfenced != "" {
 		f.Fatalf("it ended with %v, and %v", err, status)
 	}
 	return err
