@@ -79,7 +79,7 @@ These held:
   No key that clients had left alone went before consent, each of the 810 that went afterwards was in a file, and at the end the two sides were equal.
 - A follower took over the folder of `e1856781`, and ran through a roll, a roll back, the upgrade and a split.
 
-Two guards had no test: the look through the user's address, and the second look at the fence. They have now.
+The look through the user's address and the second look at the fence had no tests of their own, and have now.
 
 ## Not mended
 
