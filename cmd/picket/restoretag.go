@@ -1,14 +1,17 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"filippo.io/age"
 	"github.com/google/uuid"
 
 	"github.com/tallow-arcade/picket/internal/sys/durable"
@@ -21,24 +24,54 @@ type replacedFlags struct {
 }
 
 // saver returns [backup.Options.SaveReplaced]. The file's name does not tell whose keys it has.
-func (f replacedFlags) saver() func(lines []byte) error {
+// It is encrypted if there are recipients, since whoever encrypts backups wants no player's keys in the clear.
+func (f replacedFlags) saver(recipients []age.Recipient) func(lines []byte) error {
 	if f.NoSave {
 		return nil
 	}
 	path := filepath.Join(f.SaveTo, fmt.Sprintf("replaced-%s-%.8s.jsonl", time.Now().UTC().Format("20060102T150405Z"), uuid.NewString()))
+	howToLoad := "unencrypted. `picket import --replace --from FILE` puts them back"
+	if len(recipients) > 0 {
+		path += ".age"
+		howToLoad = "encrypted for --identity. `age -d -i IDENTITY FILE | picket import --replace --from -` puts them back"
+	}
 	isThere := false
-	return func(lines []byte) error {
+	return func(lines []byte) (err error) {
 		if len(lines) == 0 && !isThere {
 			return nil
-		} else if err := durable.ReplaceFile(path, lines); err != nil {
+		}
+		if len(recipients) > 0 {
+			if lines, err = encrypt(lines, recipients); err != nil {
+				return err
+			}
+		}
+		if err := durable.ReplaceFile(path, lines); err != nil {
 			return fmt.Errorf("%w; give another folder as --save-to", err)
 		}
 		if !isThere {
-			fmt.Printf("The keys that are replaced are saved in %s, unencrypted. `picket import --from` reads that file.\n", path)
+			fmt.Printf("The keys that are replaced are saved in %s, %s.\n", path, howToLoad)
 		}
 		isThere = true
 		return nil
 	}
+}
+
+// recipientsOf leaves out classic keys, which open no backup.
+func recipientsOf(identities []age.Identity) (recipients []age.Recipient) {
+	for _, identity := range identities {
+		if hybrid, ok := identity.(*age.HybridIdentity); ok {
+			recipients = append(recipients, hybrid.Recipient())
+		}
+	}
+	return recipients
+}
+
+func encrypt(plain []byte, recipients []age.Recipient) ([]byte, error) {
+	encrypted, err := age.EncryptReader(bytes.NewReader(plain), recipients...)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(encrypted)
 }
 
 // restoreTag lists the writes that are undone before any change, and afterwards those that came meanwhile.
@@ -50,7 +83,7 @@ func (c *restoreCommand) restoreTag(ctx context.Context, o backup.Options) (*bac
 		shown = backup.UndoneWrites{Txns: m.Writes.Txns, Plain: maps.Clone(m.Writes.Plain)}
 		listTransfers(m)
 	}
-	o.SaveReplaced = c.saver()
+	o.SaveReplaced = c.saver(recipientsOf(o.Identities))
 	m, err := backup.RestoreTag(ctx, o, c.Location, c.Tag)
 	if err != nil {
 		return nil, err

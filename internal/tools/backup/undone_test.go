@@ -1,12 +1,16 @@
 package backup_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"filippo.io/age"
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
@@ -55,6 +59,30 @@ func TestATagsRestoreNamesWhatItUndoesAndSavesTheKeys(t *testing.T) {
 	s.expectOutput([]string{"1 TXNs since the cut", "do not put it right twice"}, "restore", dir, "--tag", "{ann}", "--no-save", "--save-to", saves+"/missing")
 }
 
+func TestTheSavedKeysAreEncryptedIfTheBackupIs(t *testing.T) {
+	dir, saves, keyFile, s := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "key.txt"), start(t, withChains(1))
+	identity, err := age.GenerateHybridIdentity()
+	must(t, err)
+	must(t, os.WriteFile(keyFile, []byte(identity.String()), 0o600))
+	options := s.options()
+	options.Recipients = []age.Recipient{identity.Recipient()}
+	_, err = backup.Take(clustertest.Context(t), options, dir)
+	must(t, err)
+	s.commit(client.NewTxn().Set("{ann}mail", "secret"))
+	s.expectOutput([]string{"age -d"}, "restore", dir, "--tag", "{ann}", "--save-to", saves, "--identity", keyFile)
+	paths, _ := filepath.Glob(saves + "/*")
+	if len(paths) != 1 {
+		t.Fatalf("the saved keys are in %q", paths)
+	}
+	saved, err := os.ReadFile(paths[0])
+	must(t, err)
+	plain, err := age.Decrypt(bytes.NewReader(saved), identity)
+	must(t, err)
+	if lines, err := io.ReadAll(plain); err != nil || !bytes.Contains(lines, []byte(`["SET","{ann}mail","secret"]`)) {
+		t.Errorf("got %s, and %v", lines, err)
+	}
+}
+
 // The large tag is restored in many entries, under a seal.
 //
 //ci:long
@@ -77,6 +105,30 @@ func TestAWriteJustBeforeATagsRestoreIsNamedAndSaved(t *testing.T) {
 		if !strings.Contains(saved, `coins","101"]`) || len(strings.Fields(saved)) != 1+saves {
 			t.Errorf("%s: it has saved %.200s", tag, saved)
 		}
+	}
+}
+
+// The tag's old chain drops its rows, which must not pass for clients' deletions.
+//
+//ci:long
+func TestASplitJustBeforeATagsRestoreEmptiesNoSavedKey(t *testing.T) {
+	const coins = "{p}coins" // Its slot is in the upper half.
+	dir, s := t.TempDir(), start(t, withChains(1))
+	s.commit(client.NewTxn().Set(coins, "100"))
+	s.expectOutput(nil, "backup", dir)
+	s.commit(client.NewTxnWithID("paid").IncrBy(coins, 5))
+	options, saved := s.options(), ""
+	options.SaveReplaced = func(lines []byte) error { saved = string(lines); return nil }
+	options.Listed = func(*backup.Mended) {
+		s.reshape(2, func() {})
+		eventually(t, "the old chain has dropped the rows", func() bool { return keysIn(s.states()) == 1 })
+		s.commit(client.NewTxnWithID("late").IncrBy(coins, 1))
+	}
+	mended, err := backup.RestoreTag(clustertest.Context(t), options, dir, coins)
+	must(t, err)
+	s.expectNumber(coins, 100)
+	if !strings.Contains(saved, `coins","105"]`) || len(mended.Writes.Txns) != 2 || !strings.Contains(fmt.Sprint(mended.Unlisted), "may lack the last writes") {
+		t.Errorf("it has saved %q, and lists %v, and %v", saved, mended.Writes, mended.Unlisted)
 	}
 }
 
