@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -193,15 +194,22 @@ func TestFollowAgainstAModel(t *testing.T) {
 type modelReader struct {
 	*feedModel
 	cursors []Cursor
-	latest  map[int]int // by key, the last write heard
+	latest  map[int]int  // by key, the last write heard
+	unheard map[int]bool // the kept writes that a reader from Oldest has no reason to skip
+	// It may skip none of the writes from owedFrom on, which were made once its cursors were chosen. That is 0 until then.
+	owedFrom, heardOwed int
 }
 
 func (r *modelReader) hear(page Page) error {
 	if len(page.Entries) > 0 && slices.ContainsFunc(r.cursors, isWord) {
 		return fmt.Errorf("chain %d gives entries while a word is saved", page.Chain)
 	}
+	r.owedFrom = cmp.Or(r.owedFrom, len(r.keyOf))
 	for _, e := range page.Entries {
 		write := int(e.Time.UnixMilli())
+		if delete(r.unheard, write); write >= r.owedFrom {
+			r.heardOwed++
+		}
 		key := r.keyOf[write]
 		if last := r.latest[key]; last > 0 && write != r.nextWrite(key, last) {
 			return fmt.Errorf("chain %d gives write %d of key %d after write %d", page.Chain, write, key, last)
@@ -213,6 +221,21 @@ func (r *modelReader) hear(page Page) error {
 	}
 	r.cursors[page.Chain] = page.Cursor
 	return nil
+}
+
+// writesSinceDepartures returns those that each chain keeps from after slots last left it.
+func (m *feedModel) writesSinceDepartures() map[int]bool {
+	writes := map[int]bool{}
+	for _, c := range m.chains {
+		for _, e := range slices.Backward(c.entries) {
+			if t, _ := kv.TenureIn(e.Effects); t.Stage == view.Released {
+				break
+			} else if e.Time > 0 {
+				writes[int(e.Time)] = true
+			}
+		}
+	}
+	return writes
 }
 
 // nextWrite returns the key's first write after the given one, or 0.
@@ -255,8 +278,11 @@ func followModel(t *testing.T, seed uint64) {
 		}
 	}
 	var err error
+	r.unheard = m.writesSinceDepartures()
 	if from := []Cursor{Oldest, Newest}[seed/2%2]; seed%2 == 0 && (from == Oldest || !whole) {
-		r.cursors, err = c.Cursors(ctx, from)
+		if r.cursors, err = c.Cursors(ctx, from); from == Newest {
+			clear(r.unheard)
+		}
 	}
 	for done := false; !done && (err == nil || err == io.EOF); {
 		err = c.Follow(ctx, slices.Clone(r.cursors), func(page Page) error {
@@ -288,6 +314,13 @@ func followModel(t *testing.T, seed uint64) {
 		if m.nextWrite(key, last) != 0 {
 			t.Errorf("the reader is left with write %d of key %d, which is not its last", last, key)
 		}
+	}
+	if owed := len(m.keyOf) - r.owedFrom; r.heardOwed != owed {
+		t.Errorf("the reader has %d of the %d writes since it started", r.heardOwed, owed)
+	}
+	// The last release does not say where slots went, so a move amid the start may be skipped too.
+	if len(r.unheard) > 0 && !agedSinceStart && !m.lastRelease {
+		t.Errorf("the reader has skipped %d writes for no reason", len(r.unheard))
 	}
 	if writes := len(m.keyOf) - 1; whole && heard != writes {
 		t.Errorf("the reader has %d of the %d writes, though all are kept", heard, writes)

@@ -128,6 +128,26 @@ func TestOldestCursorsOutlastTheirEntriesButNotAnArrival(t *testing.T) {
 	}
 }
 
+// The slack ends where the feed did at the look-up.
+func TestOldestCursorsDoNotSlidePastALaterWrite(t *testing.T) {
+	m := &feedModel{keyOf: []int{-1}}
+	only := m.addChain(0, 0)
+	m.write(only)
+	c := (&scriptedNode{feed: m.answer}).dial(t)
+	cursors, err := c.Cursors(t.Context(), Oldest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.Lock()
+	m.write(only)
+	only.age(2)
+	m.write(only)
+	m.Unlock()
+	if latest, err := m.readAll(t, c, cursors); !errors.Is(err, ErrFellOff) {
+		t.Errorf("from %v, the reader has %v: %v", cursors, latest, err)
+	}
+}
+
 func TestOldestIsRefusedBesideACursorThatItCannotFollow(t *testing.T) {
 	m, _, target := splitModel()
 	c := (&scriptedNode{feed: m.answer}).dial(t)
