@@ -30,6 +30,12 @@ func (x *execution) overdue(s sight) error {
 	if !parseKind(x.state.FirstByte(s.key, nil)).timed {
 		return nil
 	}
+	if rough, ok := x.clock.(kv.RoughClock); ok && x.sentBy == 0 {
+		x.sentBy = rough.RoughTimeOfDay()
+	}
+	if x.sentBy != 0 && !x.seesDue(s, x.sentBy) {
+		return nil
+	}
 	by := min(x.now(), cmp.Or(x.sentBy, x.now()))
 	if !x.seesDue(s, by) {
 		return nil

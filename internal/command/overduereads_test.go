@@ -114,3 +114,35 @@ func TestLookingForDeadlinesAllocatesNothing(t *testing.T) {
 		}
 	}
 }
+
+// quickClock errs late by 5 ms when it is asked roughly, and counts how often it is asked exactly.
+type quickClock struct {
+	now   kv.Timestamp
+	asked int
+}
+
+func (c *quickClock) RoughTimeOfDay() kv.Timestamp { return c.now + 5 }
+
+func (c *quickClock) TimeOfDay() (kv.Timestamp, kv.Doubt) {
+	c.asked++
+	return c.now, kv.Doubt{}
+}
+
+func TestAReadAsksForTheExactTimeOnlyNearADeadline(t *testing.T) {
+	d := newDB(t)
+	d.say("SET rental 1 PX 100")
+	var r Request
+	for _, test := range []struct {
+		after   kv.Timestamp
+		asked   int
+		overdue bool
+	}{{94, 0, false}, {99, 1, false}, {100, 1, true}} {
+		if err := r.Parse(toArgs("GET", "rental")); err != nil {
+			t.Fatal(err)
+		}
+		clock := &quickClock{now: d.now + test.after}
+		if reply := r.Read(d.state, clock, RESP2, nil); clock.asked != test.asked || r.Overdue() != test.overdue {
+			t.Errorf("after %d ms: %q, with %d looks at the clock", test.after, reply, clock.asked)
+		}
+	}
+}

@@ -36,6 +36,14 @@ func (n *node) readTimeOfDay() {
 
 func (r *replica) TimeOfDay() (kv.Timestamp, kv.Doubt) { return r.node.clock.Read().At(now()) }
 
+var _ kv.RoughClock = (*replica)(nil)
+
+// RoughTimeOfDay needs no system call.
+func (r *replica) RoughTimeOfDay() kv.Timestamp {
+	at, _ := r.node.clock.Read().At(leaseclock.NoEarlierThanNow())
+	return at
+}
+
 // watchClock reports whether a jump is in doubt (E1), and logs when that begins and ends.
 func (n *node) watchClock(before bool) (doubted bool) {
 	status := n.clock.Read().Status

@@ -43,6 +43,12 @@ type Clock interface {
 	TimeOfDay() (Timestamp, Doubt)
 }
 
+// RoughClock is a Clock with a cheaper reading, which is enough to see that a deadline has yet to come.
+type RoughClock interface {
+	// RoughTimeOfDay is no earlier than TimeOfDay's time.
+	RoughTimeOfDay() Timestamp
+}
+
 // TimeOfDay makes a Timestamp a Clock that stands still, and is right.
 func (t Timestamp) TimeOfDay() (Timestamp, Doubt) { return t, Doubt{} }
 
