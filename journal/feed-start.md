@@ -42,3 +42,6 @@ parse. The reply has four parts again, and `DETAILS` asks for more.
 - The order of the client and the search is still not in the simulator. The model test runs the shipped client against the shipped pages.
 
 **Net lines,** without tests: about 400 added, and 425 deleted.
+
+**A second tester** ran 47 new readers amid splits, merges, kills, a 16 MiB feed, and a roll from `e1856781`, and resumed them from their saved cursors.
+In 626,000 changes there was no gap or repeat. Three got `FELLOFF`, all with the small feed. The model now also bounds what a reader may skip.

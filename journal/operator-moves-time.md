@@ -10,7 +10,7 @@ only the clocks' return or `picket clock accept` ends. So is a start of all node
 
 | Choice | Options, by reasoning | Chosen |
 |---|---|---|
-| What remembers the time | *The log.* In a doubt its entries carry the latest possible time, so a second start would believe the jump. *The horizon* lags after every outage. *A new row* needs a format, and must be kept out of backups | A file that each node writes once a minute. It replaces `clock-jump.json`. An idle cluster keeps it fresh, and a restored backup has none |
+| What remembers the time | *The log.* In a doubt its entries carry the latest possible time, so a second start would believe the jump. *The horizon* lags after every outage. *A new row* needs a format, and must be kept out of backups | A file that each node writes once a minute. It replaces `clock-jump.json`, which is read only where there is none. An idle cluster keeps it fresh, and a restored backup has none |
 | Steps of under 10 s | *Slew them with no doubt:* a node that starts meanwhile takes the clocks' time, and ends its peers' locks early. *Slew them as a doubt:* after a step of 5 s, each key refuses writes for 5 s around its deadline, for five minutes | Follow them at once, up to 10 s in all |
 | One node that missed the operator, or whose steady clock stood still | It would doubt for good | It yields once most other voters have been sure of the new time for two leases |
 | Nodes that were away for a week, at a start of all | They would spread a needless doubt | They wait two leases for a peer with a later time, and such a peer ignores their doubt |
@@ -38,10 +38,30 @@ A correction of over 10 s by a time daemon needs that command too. Each node syn
 | Refuse at once | Healthy chains would fail reads for 125 ms after each deadline |
 | Treat it as dirty: wait for the deletion, and then refuse | Chosen. The tracking of outages goes |
 
-A read at the head, behind a write, has the key deleted at once. A scan or count goes by the time at which it began, so it waits for one turn of expiry at most.
+A read at the head, behind a write, has the key deleted at once. Any read, scan or count goes by a time at which it had been sent, so it waits for one turn of expiry at most.
 A deadline within a doubt is refused at once, since no short wait decides it.
 
-**Cost.** Each key that is read costs one more look at its header, and one with a deadline the time and a lookup. That allocates nothing, and was not timed.
+**Cost.** Each key that is read costs one more look at its header, and one with a deadline the time and a lookup. That allocates nothing.
+In profiles of pipelined reads on one node it took 2 to 3% of the CPU for a plain `GET` or `HGETALL`, and 16% for a `GET` of a key with a deadline.
 In a mass expiry, reads of those keys are refused until their turn. Sending such a read to the head would end that, and was not built.
 
 **Net lines,** without tests and the simulator: about 40 more for the time, with the part in `picket dev`, and 160 more for the reads.
+
+## What a second tester found
+
+| Fault | Mend |
+|---|---|
+| Each try of a read went by the present time, so a hash whose fields keep expiring always had one overdue. With 500 a second, on a healthy chain, 6 of 17 `HLEN`s, 7 of 7 `HGETALL`s and 7 of 7 `TAGEXPORT`s were refused | The time stops at the first wait, for the reads queued behind it too, and for all pages of `KEYS`. Then none was refused. They still wait for a turn of expiry: a median of 41 ms on a busy machine, where the last release took 3 |
+| An upgrade that stopped all nodes during a doubt ignored `clock-jump.json`, and deleted 20 of 20 rentals a day early | The file gives the last trusted time |
+| A `GET` of a key with a deadline made a system call for the clock, and took 1.5 to 2.2 times the last release's CPU | A rough reading comes first. Five pairs of runs then gave 0.7 to 1.2 times |
+
+These held on real processes, once each:
+
+- A roll from `e1856781` and back, with right clocks and amid a doubt, and a second upgrade with a stored time that was an hour old.
+- Cold starts with clocks two days ahead or behind that then returned, with some stored times missing, and with an empty folder.
+- After an outage of two days, before `picket clock accept`: purchases with UUIDv7s and their repeats, a backup, both kinds of restore, and the feed.
+- About 5,900 reads near deadlines (plain, in `MULTI`, in scripts, behind writes, forwarded, large) amid kills, pauses, cuts, splits and merges: none late, early or stale.
+  With only the splits and merges, none of 8,200 was refused.
+
+Left as they are: a crash of all nodes within a second of `picket clock accept` needs the command again.
+A scan that a node relays for a chain in doubt says that the chain is changing its view.
