@@ -33,7 +33,7 @@ type ArbiterRequest struct {
 	To    view.Arbiter `json:"to"`
 	Bar   bool         `json:"bar,omitempty"`
 	Views []view.Ref   `json:"views"`
-	// Notice asks the witness to store Knows, and then to list Views. It is sent from format 11 on.
+	// Notice asks the witness to store Knows, and then to list Views. It goes only to releases that know format 11.
 	Notice bool `json:"notice,omitempty"`
 	// Asker is the node that asks for promises. An earlier release leaves it out.
 	Asker string `json:"asker,omitempty"`

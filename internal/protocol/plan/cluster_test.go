@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -37,6 +38,7 @@ type fakeNode struct {
 	undecided []view.ChainID
 
 	info                view.NodeInfo
+	formats             format.Range
 	diedAt              time.Time
 	dead, mute, leaving bool
 	slow, behind, busy  bool
@@ -174,7 +176,7 @@ func (c *cluster) report() {
 		}
 		report := &view.NodeReport{Node: n.info, Process: n.process, Stalls: n.stalls, Leaving: n.leaving, Busy: n.busy, Scanning: n.scanning, Lossy: n.lossy,
 			Ended: n.ended, Restored: n.restored, BeganEmpty: n.beganEmpty, Loading: n.loading, CopyTime: c.weight, Undecided: n.undecided}
-		report.Dropping = n.dropping
+		report.Dropping, report.Formats = n.dropping, n.formats
 		if report.Room = c.roomOf(n); !n.hungAt.IsZero() {
 			report.DiskStall, report.StallsInReads = c.now.Sub(n.hungAt).Truncate(time.Second), n.hungInReads
 		}

@@ -27,12 +27,18 @@ func (o *Observations) PendingNotices(s *State) map[string][]view.Ref {
 			continue
 		}
 		for _, name := range c.witnesses() {
-			if !o.hasStored(name, c) && !s.Nodes[name].Lost {
+			if !o.hasStored(name, c) && !s.Nodes[name].Lost && knowsNotices(&s.Settings, o.nodes[name]) {
 				pending[name] = append(pending[name], c.View.Ref())
 			}
 		}
 	}
 	return pending
+}
+
+// knowsNotices reports whether a node is sure to run a release that stores them. They do not wait for
+// `picket upgrade`, since nothing else guards against forgetful managers. A manager of format 10 ignores them.
+func knowsNotices(s *view.Settings, h *heard) bool {
+	return s.Format >= format.Eleven || h != nil && h.report.Formats.Newest >= format.Eleven
 }
 
 // HearStored records that a witness has the history of this State on its disk.
@@ -106,7 +112,11 @@ func (c *draft) leavesOutRival(next *view.View) bool {
 // awaitsNotice reports whether a view that keeps these nodes has to wait for the witnesses, and stores the notice
 // that they are to remember. So many of the nodes have been in every view that may be in use.
 func (c *draft) awaitsNotice(keeps []string, constant int) bool {
-	if c.settings.Format < format.Eleven || len(c.witnesses()) == 0 {
+	runsEarlierRelease := func(name string) bool {
+		n := c.byName[name]
+		return n != nil && !n.Lost && n.hasReported() && !knowsNotices(&c.settings, n.heard)
+	}
+	if witnesses := c.witnesses(); len(witnesses) == 0 || slices.ContainsFunc(witnesses, runsEarlierRelease) {
 		return false
 	}
 	c.wantsNotice = true

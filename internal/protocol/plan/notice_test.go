@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -96,6 +97,31 @@ func TestM11UnderC8EvenRestartedMembersLeaveWithANotice(t *testing.T) {
 		c.apply(Next(c.state, c.seen, c.now))
 		if chain := c.state.Chains[0]; (chain.Notice != nil) != most || (len(chain.View.Members) == 5) != most {
 			t.Errorf("restart-from=most is %t; the notice is %+v in %v", most, chain.Notice, chain.View)
+		}
+	}
+}
+
+// A cluster may stay at format 10 for weeks, and nothing else then tells its managers' folders from copies.
+func TestM11NoticesBeginOnceTheWitnessesKnowThem(t *testing.T) {
+	for _, earlier := range [][]string{nil, {"b"}} {
+		c := startFiveNodes(t, false)
+		c.state.Settings.Format = format.Eleven - 1
+		for _, n := range c.nodes {
+			if n.formats = format.Known; slices.Contains(earlier, n.info.Name) {
+				n.formats.Newest = format.Eleven - 1
+			}
+		}
+		c.report()
+		d := survey(c.state, c.seen, c.now).chains[0]
+		if waits := d.awaitsNotice(fiveNodes[1:], 4); waits != (earlier == nil) {
+			t.Errorf("with %v on the earlier release, waiting is %t", earlier, waits)
+		}
+		record := d.Chain
+		record.Revision++
+		record.Notice = &Notice{Keeps: fiveNodes[1:], Revision: record.Revision}
+		c.apply([]Change{{Chain: &record}})
+		if pending := c.seen.PendingNotices(c.state); len(pending) != 5-len(earlier) || earlier != nil && pending["b"] != nil {
+			t.Errorf("with %v on the earlier release, notices go to %v", earlier, pending)
 		}
 	}
 }
