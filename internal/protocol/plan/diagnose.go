@@ -173,6 +173,9 @@ func (c *draft) diagnose() Diagnosis {
 			WaitingFor: c.names(missing), Remedy: startOrDeclareLost(c.names(missing))}
 	case c.disputed() && len(c.awaitedForNotice()) > 0:
 		return c.diagnoseNotice()
+	case c.disputed() && len(c.slowToStore()) > 0:
+		return Diagnosis{Health: Down, Problem: "a member has failed, and too few witnesses have stored its removal", WaitingFor: c.slowToStore(),
+			Remedy: "mend those nodes' disks, or the managers' links to their third port; if the member is powered off for good, run `picket node lost NAME`"}
 	case c.disputed() && c.barred():
 		return c.diagnoseBar()
 	case c.disputed():

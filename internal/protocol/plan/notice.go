@@ -151,6 +151,14 @@ func (c *draft) awaitedForNotice() []string {
 	return without(awaited, func(name string) bool { return !c.byName[name].away })
 }
 
+// slowToStore returns the witnesses that report, and yet hold up the notice of a member that has long been away.
+func (c *draft) slowToStore() []string {
+	if c.Notice == nil || c.those(func(m *member) bool { return m.node.away })&^c.named(c.Notice.Keeps) == 0 {
+		return nil
+	}
+	return without(c.lacking(c.named(c.Notice.Keeps).size(), c.remembers), func(name string) bool { return c.byName[name].away })
+}
+
 func (c *draft) diagnoseNotice() Diagnosis {
 	awaited := c.awaitedForNotice()
 	return Diagnosis{Health: Down, Problem: "a member has failed, and the rest cannot take over until more of the chain's members and witnesses answer",

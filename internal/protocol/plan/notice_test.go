@@ -125,3 +125,19 @@ func TestM11NoticesBeginOnceTheWitnessesKnowThem(t *testing.T) {
 		}
 	}
 }
+
+// Such witnesses still report, so nothing else tells the operator why a failover does not end.
+func TestM11StatusNamesWitnessesThatStoreNoNotice(t *testing.T) {
+	c := startFiveNodes(t, false)
+	c.do("kill", []string{"e"})
+	for range 5 * time.Second / step {
+		c.now = c.now.Add(step)
+		c.report()
+		c.apply(Next(c.state, c.seen, c.now))
+		c.seen.HearStored("a", c.state)
+		c.seen.HearStored("b", c.state)
+	}
+	if d := Diagnose(c.state, c.seen, c.now)[0]; d.Health != Down || !slices.Equal(d.WaitingFor, []string{"c", "d"}) {
+		t.Errorf("the chain should wait for c and d: %+v", d)
+	}
+}
