@@ -92,13 +92,13 @@ func TestFollowersRestartAfterThreeNodesDie(t *testing.T) {
 	c, ledger := startPaid(t, cluster.Config{})
 	kill(c.Nodes()[2:]...)
 	awaitAdvice(t, c, "the rest cannot take over")
-	picket(t, c, "node", "lost", "n3", "n4", "n5") // They are most of the witnesses (M11).
-	expectWrites(t, c, ledger)
 	_, followers := leaderAndFollowers(t, c)
 	kill(followers...)
 	startEach(t, followers...)
+	// The managers must commit again before the operator's word, which would let them do without the dead witnesses.
+	picket(t, c, "settings", "--node-wait", "7m")
+	picket(t, c, "node", "lost", "n3", "n4", "n5") // They are most of the witnesses (M11).
 	expectWrites(t, c, ledger)
-	picket(t, c, "node", "lost", "n3")
 }
 
 // A bare majority needs its witnesses, and each is now at the address that another had.

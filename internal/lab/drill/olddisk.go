@@ -41,7 +41,10 @@ func onlyGoodDiskAway(r *run, good *cluster.Process, others group) {
 		rollBack()
 	}
 	r.start(others...)
-	r.sleep(6)
+	for range 12 { // The wait for the empty folder must not hide a chain that would do without the good disk.
+		r.sleep(0.5)
+		r.writeOffIfAwaited(r.status(), others[0])
+	}
 	claim := r.claim(history.Durable, "no chain serves from old disks while a newer one may exist (C3)")
 	for op := range r.opsSince(down) {
 		claim.Case(!op.Outcome.Final(), "%v", op)

@@ -24,13 +24,17 @@ func (r *run) declareLost(gone ...*cluster.Process) history.Time {
 func (r *run) writeOffWiped(wiped ...*cluster.Process) {
 	r.await("every chain to take writes", func(s *control.Status) bool {
 		for _, p := range wiped {
-			awaits := func(c control.ChainStatus) bool {
-				return strings.Contains(c.Problem, "empty folders") && slices.Contains(c.WaitingFor, p.Name)
-			}
-			if slices.ContainsFunc(s.Chains, awaits) && r.cluster.Admin().Lost(r.ctx, p.Name) == nil {
-				r.event(cure, "declare the disk of %s lost", p.Name)
-			}
+			r.writeOffIfAwaited(s, p)
 		}
 		return s.Writable()
 	})
+}
+
+func (r *run) writeOffIfAwaited(s *control.Status, wiped *cluster.Process) {
+	awaits := func(c control.ChainStatus) bool {
+		return strings.Contains(c.Problem, "empty folders") && slices.Contains(c.WaitingFor, wiped.Name)
+	}
+	if slices.ContainsFunc(s.Chains, awaits) && r.cluster.Admin().Lost(r.ctx, wiped.Name) == nil {
+		r.event(cure, "declare the disk of %s lost", wiped.Name)
+	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/history"
 	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
@@ -119,7 +120,7 @@ func (s sickness) expectNoOtherRemoved(suspects group) (sick string) {
 	views, unexcused := map[string]int{}, map[string][]string{}
 	for _, removal := range s.removalsSince(s.began) {
 		views[removal.node] += removal.views
-		if !s.hostExplains(removal.at) {
+		if removal.fault != plan.Silent || !s.hostExplains(removal.at) {
 			unexcused[removal.node] = append(unexcused[removal.node], fmt.Sprintf("%q at %.1fs", removal.reason, removal.at.Sub(s.timeline.start).Seconds()))
 		}
 	}
@@ -164,13 +165,14 @@ func (r *run) medianWrite(from, to history.Time) time.Duration {
 
 var (
 	issuedViews = regexp.MustCompile(`time=(\S+) .*issued views.* reason="([^"]*)" count=(\d+)`)
-	forFault    = regexp.MustCompile(`([^;]+) (?:silent or cut off|slow|losing packets|restarted or lost)`)
+	forFault    = regexp.MustCompile(`([^;]+) (silent or cut off|slow|losing packets|restarted or lost)`)
 )
 
 // removal is a batch of views that have left a node out for a fault.
 type removal struct {
 	at           history.Time
 	node, reason string
+	fault        plan.Fault
 	views        int
 }
 
@@ -190,7 +192,7 @@ func (r *run) removalsSince(since history.Time) (all []removal) {
 			}
 			for _, reason := range forFault.FindAllStringSubmatch(line[2], -1) {
 				for name := range strings.SplitSeq(reason[1], ",") {
-					all = append(all, removal{at, strings.TrimSpace(name), line[2], views})
+					all = append(all, removal{at, strings.TrimSpace(name), line[2], plan.Fault(reason[2]), views})
 				}
 			}
 		}
