@@ -2,6 +2,8 @@
 
 Script: `known_arbiters_away`. **Partly fixed.** The rest is a [limit](../../docs/promises.md#limits).
 
+[Notices](../notices.md) have since undone the fix below: the managers are no arbiters, and a takeover needs most witnesses. So the first script, with seven nodes of twelve dead, fails again.
+
 - **Found by** the project's own documents, and then shown by independent testing of `283f004`.
 - **How it showed.** Seven nodes of twelve lost power. A chain with all its data served nothing, and status said that it would go on once every manager answered, as they all did.
 - **Cause.** With nine or more witnesses, a takeover must first bar most of them (V7), and the managers are no arbiters.
