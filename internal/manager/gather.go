@@ -27,19 +27,20 @@ func (g *gathering) holdsBack(timing view.Timing, chains []*plan.Chain, changes 
 
 // gatherSpan returns how long a round may wait for more than the changes that it has, under a leader that has led for so long.
 func gatherSpan(timing view.Timing, chains []*plan.Chain, changes []plan.Change, led time.Duration) time.Duration {
-	changed, opened := map[view.ChainID]bool{}, 0
+	changed, opened, announced := map[view.ChainID]bool{}, 0, false
 	for _, change := range changes {
 		if c := change.Chain; c != nil && int(c.View.Chain) < len(chains) {
 			changed[c.View.Chain] = true
 			if len(c.Former) == 0 && len(chains[c.View.Chain].Former) > 0 {
 				opened++
 			}
+			announced = announced || chains[c.View.Chain].Notice != nil && c.View.Number > chains[c.View.Chain].View.Number
 		}
 	}
-	var unchanged, unopened bool
+	var unchanged, unopened, noticed bool
 	for id, c := range chains {
 		if len(c.View.Members) > 0 && !changed[view.ChainID(id)] {
-			unchanged, unopened = true, unopened || len(c.Former) > 0
+			unchanged, unopened, noticed = true, unopened || len(c.Former) > 0, noticed || c.Notice != nil
 		}
 	}
 	switch {
@@ -48,6 +49,8 @@ func gatherSpan(timing view.Timing, chains []*plan.Chain, changes []plan.Change,
 	case opened > 0, len(changes) == 0:
 		return 0
 	case !unchanged && led < timing.Commit(): // The reports gathered during the election.
+		return 0
+	case announced && !noticed: // They were gathered for the notices (M11).
 		return 0
 	}
 	return timing.Trip + planGap

@@ -39,3 +39,20 @@ func TestViewsThatOpenTripsApartShareOneCommit(t *testing.T) { // M9
 		}
 	}
 }
+
+func TestViewsWhoseNoticesWereGatheredAreNotHeldAgain(t *testing.T) { // M9, M11
+	var chains []*plan.Chain
+	var views []plan.Change
+	for id := range view.ChainID(3) {
+		v := view.View{Chain: id, Members: []view.Member{{Node: "n2"}}}
+		chains = append(chains, &plan.Chain{View: v})
+		v.Number++
+		views = append(views, plan.Change{Chain: &plan.Chain{View: v, Former: []plan.Former{{Node: "n1"}}}})
+	}
+	chains[0].Notice, chains[1].Notice = new(plan.Notice), new(plan.Notice)
+	for issued, held := range map[int]bool{1: true, 2: false} {
+		if span := gatherSpan(view.Unmeasured, chains, views[:issued], time.Minute); (span > 0) != held {
+			t.Errorf("with views for %d notices of two, the round is held for %v", issued, span)
+		}
+	}
+}
