@@ -63,7 +63,10 @@ All on real processes, by someone who had not written the change.
 - **Status hid witnesses that report but store nothing,** as when their disks hang. It now names them.
 - **Held:** rolls from `e1856781` and back in both orders, with a kill or a cut at each stage; the majority lost between a notice and its view; four of nine nodes destroyed; one zone of three with its manager.
   All but the last ran under a checked load. A rebuild and `restore --chain` beside empty folders held too.
-- FAILOVER
+- **A failover on one machine takes no longer:** 0.95 s after a kill in both releases, and 1.0 s after a pause (medians of five, on busy cores).
+- **Between regions it takes about a second longer.** After a region's death, writes resumed in 3.0 to 4.3 s, against 2.3 to 3.0 s. After the leader's region was cut off, 4.1 to 5.8 s, against 2.8 to 4.8 s.
+  Those are four runs each on overloaded cores. One run on cores of its own took 3.9 and 4.5 s, where the drill's aim is 5 s.
+  A distant leader also waited a trip for more reports twice, for the notices and for their views. It now waits once. Two of the four runs had that change, and its 0.3 s did not show through the noise.
 
 ## An empty folder is no answer (C3)
 
