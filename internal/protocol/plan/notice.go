@@ -27,12 +27,18 @@ func (o *Observations) PendingNotices(s *State) map[string][]view.Ref {
 			continue
 		}
 		for _, name := range c.witnesses() {
-			if !o.hasStored(name, c) && !s.Nodes[name].Lost {
+			if !o.hasStored(name, c) && !s.Nodes[name].Lost && knowsNotices(&s.Settings, o.nodes[name]) {
 				pending[name] = append(pending[name], c.View.Ref())
 			}
 		}
 	}
 	return pending
+}
+
+// knowsNotices reports whether a node is sure to run a release that stores them. They do not wait for
+// `picket upgrade`, since nothing else guards against forgetful managers. A manager of format 10 ignores them.
+func knowsNotices(s *view.Settings, h *heard) bool {
+	return s.Format >= format.Eleven || h != nil && h.report.Formats.Newest >= format.Eleven
 }
 
 // HearStored records that a witness has the history of this State on its disk.
@@ -106,7 +112,11 @@ func (c *draft) leavesOutRival(next *view.View) bool {
 // awaitsNotice reports whether a view that keeps these nodes has to wait for the witnesses, and stores the notice
 // that they are to remember. So many of the nodes have been in every view that may be in use.
 func (c *draft) awaitsNotice(keeps []string, constant int) bool {
-	if c.settings.Format < format.Eleven || len(c.witnesses()) == 0 {
+	runsEarlierRelease := func(name string) bool {
+		n := c.byName[name]
+		return n != nil && !n.Lost && n.hasReported() && !knowsNotices(&c.settings, n.heard)
+	}
+	if witnesses := c.witnesses(); len(witnesses) == 0 || slices.ContainsFunc(witnesses, runsEarlierRelease) {
 		return false
 	}
 	c.wantsNotice = true
@@ -139,6 +149,14 @@ func (c *draft) awaitedForNotice() []string {
 		awaited = c.lacking(kept, func(witness *node) bool { return !witness.away || c.remembers(witness) })
 	}
 	return without(awaited, func(name string) bool { return !c.byName[name].away })
+}
+
+// slowToStore returns the witnesses that report, and yet hold up the notice of a member that has long been away.
+func (c *draft) slowToStore() []string {
+	if c.Notice == nil || c.those(func(m *member) bool { return m.node.away })&^c.named(c.Notice.Keeps) == 0 {
+		return nil
+	}
+	return without(c.lacking(c.named(c.Notice.Keeps).size(), c.remembers), func(name string) bool { return c.byName[name].away })
 }
 
 func (c *draft) diagnoseNotice() Diagnosis {
