@@ -104,10 +104,16 @@ func (m *unseenMove) restore(id view.ChainID, flags ...string) string {
 //
 //ci:long
 func TestATargetThatReturnsAfterItsMoveWasCalledOffSetsItsWritesAside(t *testing.T) {
-	for name, chains := range map[string][2]int{"split": {1, 2}, "merge": {2, 1}} {
+	const damaged = "split with a damaged log"
+	for name, chains := range map[string][2]int{"split": {1, 2}, "merge": {2, 1}, damaged: {1, 2}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := finishUnseen(t, chains[0], chains[1], false)
+			spoiled := rand.Text()
+			for _, value := range []string{spoiled, "a later write"} {
+				_, err := m.store.Commit(clustertest.Context(t), client.NewTxn().Set(m.key+":other", value))
+				must(t, err)
+			}
 			mount, err := m.target.SaveDisk()
 			must(t, err)
 			m.loseBoth()
@@ -117,7 +123,11 @@ func TestATargetThatReturnsAfterItsMoveWasCalledOffSetsItsWritesAside(t *testing
 			await(t, m.c, "the move is called off", func(s *control.Status) bool {
 				return !slices.ContainsFunc(s.Moves, func(now control.MoveStatus) bool { return now.Ordered && now.To == m.To })
 			})
-			must(t, errors.Join(mount(), m.target.Start()))
+			must(t, mount())
+			if name == damaged {
+				spoil(t, m.target, ".log", spoiled)
+			}
+			must(t, m.target.Start())
 			m.until("a file with the write", func() bool {
 				paths, _ := filepath.Glob(filepath.Join(m.target.Dir, "aside", "*.txt"))
 				return slices.ContainsFunc(paths, func(path string) bool {

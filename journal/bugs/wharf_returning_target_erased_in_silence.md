@@ -13,4 +13,6 @@ Scripts: `wharf_returning_target_erased_in_silence`. **Fixed.**
 - **Test.** `TestATargetThatReturnsAfterItsMoveWasCalledOffSetsItsWritesAside` in `test`, for a split and a merge. The script holds as it is, and with `--early`.
   With `--merge` it held until `b1b9a476`, which refuses its restore of the source, so it now gives no verdict. The test, whose backup is from before the move, still covers a merge.
 - **Cost.** One file of the chain's whole state. With no room for it, a merge's target serves its own slots but takes no further move. Reads and writes are untouched.
-- **Left.** The slots are not halted: they go on from the restored rows, and the operator settles the file. A split's target whose log is also damaged is judged by gaps alone (D4).
+- **With a damaged log,** a split's target was still dropped in silence: no replica runs on such a log, and its mender judged by gaps alone (D4). The tenure may be in the very entry that is lost,
+  so the mender goes by the map, and sets aside every unmendable copy of a gone chain that never got slots. The test has that case too, and it failed before. The price is a needless file if that target had only begun to copy.
+- **Left.** The slots are not halted: they go on from the restored rows, and the operator settles the file.

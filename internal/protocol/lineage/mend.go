@@ -167,10 +167,11 @@ func (m *Mending) isStranded() bool {
 }
 
 // afterEnd judges a copy of a chain that has gone, which has no members to ask (C9).
-// The chain handed over all that it had, so only what may lie in a gap has to be kept.
+// A chain that had slots handed over all that it had, so only what may lie in a gap has to be kept. One that had none in
+// the map may have served those of a split that was called off (S7), and the entry that says so may be the lost one.
 func (m *Mending) afterEnd(floor view.Position) Verdict {
 	mayReachGap := m.own.EndLost() && slices.ContainsFunc(m.past.gaps, func(g view.Gap) bool { return m.own.Tip.View < g.Until })
-	if mayReachGap || m.own.Tip.View < m.past.DoubtsBefore() {
+	if mayReachGap || m.own.Tip.View < m.past.DoubtsBefore() || m.past.holding.Slots == nil {
 		return m.cut(Verdict{Action: SetAllAside}, m.own.Checkpoint)
 	}
 	return m.cut(Verdict{Action: Drop}, floor)

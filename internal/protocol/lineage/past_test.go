@@ -37,3 +37,14 @@ func TestACopyInDoubtGivesWayOnlyToAMemberFromAfterTheDoubt(t *testing.T) { // C
 		}
 	}
 }
+
+func TestADamagedCopyOfAChainThatNeverGotItsSlotsIsSetAside(t *testing.T) { // C9
+	for want, last := range map[Action]*view.Range{Drop: {Last: 99}, SetAllAside: nil} {
+		gone := view.Assignment{View: view.View{Number: 7}, Holding: view.Holding{Slots: last, Epoch: 2, Retired: true, Gone: true}}
+		d := disk{log: line{4, 4, 4}, lost: [maxEntries]bool{1: true}}
+		v := Mend(PastOf(&gone), Copy{Tip: d.log.tip(), Log: d}).Settle(func(view.Position) ([]kv.Entry, []Peer) { return nil, nil })
+		if v.Action != want || want == SetAllAside && (len(v.Aside) != 1 || len(v.Unread) != 1) {
+			t.Errorf("with the last slots %v: %+v", last, v)
+		}
+	}
+}
