@@ -20,7 +20,8 @@ func (c *restoreCommand) restoreChains(ctx context.Context) error {
 		o.Listed = func(m *backup.Mended) {
 			printing.Lock()
 			defer printing.Unlock()
-			fmt.Printf("The list of chain %d, in place of any earlier one:\n", m.Chain)
+			// The run may not live to tell the time afterwards, and a later run leaves out the chains that this one has opened.
+			fmt.Printf("The list of chain %d, as of %s, in place of any earlier one:\n", m.Chain, instant(m.AsOf))
 			printCrossings(m)
 		}
 		return backup.RestoreChains(ctx, o, c.Location, c.Chain, c.Erase)

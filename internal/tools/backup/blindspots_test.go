@@ -114,6 +114,27 @@ func TestASecondRestoreKnowsWhichHalvesTheFirstHasUndone(t *testing.T) {
 	s.expectNumber(anns, 120)
 }
 
+// Chain 1's feed shows the transfers as whole, but chain 2 has their slot now, and goes back to before them.
+//
+//ci:long
+func TestNoListCountsOnAHalfThatAnotherLostChainUndoes(t *testing.T) {
+	transfers := []*client.Transfer{gift("sent", bobs, anns, 10), gift("got", anns, bobs, 3), gift("half", bobs, dans, 1)}
+	s, dir := splitSinceBackup(t, transfers...)
+	s.loseOnly(0, 2)
+	options := s.options()
+	options.Partial = true
+	all, err := backup.RestoreChains(clustertest.Context(t), options, dir, []view.ChainID{0, 2}, nil)
+	must(t, err)
+	s.expectUndone(all[0], map[string]string{"sent": "both", "got": "both", "half": "home"})
+	s.expectUndone(all[1], map[string]string{"sent": "both", "got": "both"})
+	for _, transfer := range transfers {
+		must(t, s.store.Transfer(clustertest.Context(t), transfer))
+	}
+	s.expectNumber(bobs, 100)
+	s.expectNumber(dans, 101)
+	s.expectNumber(anns, 100)
+}
+
 // B10. The horizon has passed the transfer's traces before the split.
 //
 //ci:long

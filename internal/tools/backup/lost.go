@@ -122,7 +122,7 @@ type loss struct {
 func newLoss(c *cluster, s *source, id view.ChainID, named roster) *loss {
 	return &loss{Mended: Mended{Manifest: s.Manifest, Chain: id}, source: s, cluster: c, chain: id, roster: named, now: named.layout, moves: named.moves,
 		outcomes: map[command.Serial][]byte{}, listed: map[transferName]bool{}, spent: map[transferName]bool{}, reported: map[transferName]bool{},
-		horizons: map[view.ChainID]time.Time{}, listedFor: map[transferName][]view.Slot{}, sales: newSales()}
+		horizons: map[view.ChainID]time.Time{}, listedFor: map[transferName][]view.Slot{}, undone: map[undoneHalf]bool{}, sales: newSales()}
 }
 
 type transferName struct {
@@ -230,7 +230,6 @@ func (l *loss) investigate(ctx context.Context, erase []string) (err error) {
 		return err
 	}
 	slices.Sort(l.inner)
-	l.listUnpaid()
 	l.findNewerFunctions(ctx)
 	return l.rehearse(ctx)
 }
@@ -310,7 +309,7 @@ func (l *loss) noteLostToo(other view.ChainID) error {
 	case l.roster.has(other):
 		return nil
 	case l.roster.mayLeaveOut(other):
-		return errors.New("it is lost too, and its disks may have halves of transfers that the archive lacks")
+		return fmt.Errorf("chain %d is lost too, and its disks may have halves of transfers that the archive lacks", other)
 	}
 	return l.roster.expectAll([]view.ChainID{other})
 }

@@ -154,13 +154,33 @@ func (all losses) investigate(ctx context.Context, erase []string) error {
 			return err
 		}
 	}
-	// Such a chain loses halves that the other lists take to stand. That has needed Options.Partial, and frees no ID.
+	all.compareLists()
+	// Such a chain loses halves of which the other lists know nothing. That has needed Options.Partial, and frees no ID.
 	if i := slices.IndexFunc(all, func(l *loss) bool { return l.gathered != nil }); i >= 0 {
 		for _, l := range all {
 			l.Unlisted = cmp.Or(l.Unlisted, all[i].Unlisted)
 		}
 	}
 	return nil
+}
+
+// compareLists finds the lines whose other half is undone too, since its slot has moved to another of the lost chains.
+// Both chains list such a transfer, so that a later run for either still knows.
+func (all losses) compareLists() {
+	for _, l := range all {
+		for _, t := range linesIn(l.receipts) {
+			for _, other := range all {
+				if other != l && other.undoesOtherHalf(t) {
+					l.listBoth(t)
+					other.listBoth(t)
+				}
+			}
+		}
+	}
+	for _, l := range all {
+		l.markEarlierRestores()
+		l.listUnpaid()
+	}
 }
 
 // misreads reports whether another lost chain is to be restored to some other entry than this one has read it to.

@@ -54,6 +54,28 @@ func (l *loss) listHalf(t listedTransfer, c Crossing) {
 	l.list(name, c)
 }
 
+// undoesOtherHalf takes a line of another lost chain's list.
+func (l *loss) undoesOtherHalf(t listedTransfer) bool {
+	name := transferName{t.Home, t.Number}
+	switch {
+	case t.Undone == "home" && t.Slot != nil:
+		return l.loses(*t.Slot) && !l.keepsHalf(name, view.Range{First: *t.Slot, Last: *t.Slot})
+	case t.Undone == "away" && t.HomeSlot != nil:
+		return l.loses(*t.HomeSlot) && l.adoptionOf(name) == nil && l.lacksTake(name, *t.HomeSlot)
+	}
+	return false
+}
+
+// listBoth is for a transfer of which neither half stands. Its ID stays spent, since a further payee may have been paid.
+func (l *loss) listBoth(t listedTransfer) {
+	name := transferName{t.Home, t.Number}
+	if t.HomeSlot != nil && l.slots().Has(*t.HomeSlot) && !l.spent[name] {
+		l.spent[name], l.receipts = true, append(l.receipts, t.Receipt...)
+	}
+	l.undone[undoneHalf{name, "both"}] = true
+	l.listHalf(t, Crossing{ID: string(t.ID), Undone: "both"})
+}
+
 // endAndList is for a transfer in the restored outbox that is to be neither paid nor refunded.
 func (l *loss) endAndList(number command.Serial, parcel command.Parcel) {
 	l.outcomes[number] = nil
@@ -66,9 +88,6 @@ func (l *loss) noteListed(step kv.Batch) {
 	l.noteLines(l.noteStep(step), false)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.undone == nil {
-		l.undone = map[undoneHalf]bool{}
-	}
 	for _, t := range linesIn(step) {
 		l.undone[undoneHalf{transferName{t.Home, t.Number}, t.Undone}] = true
 	}

@@ -14,7 +14,8 @@ func lossOf(tag string) *loss {
 	const chains = 2
 	m := &Manifest{Chains: make([]ChainFiles, chains)}
 	return &loss{Mended: Mended{Manifest: m}, now: m.layout(), chain: view.EvenChain(view.SlotOf([]byte(tag)), chains),
-		excerpt: command.NewExcerpt(nil), outcomes: map[command.Serial][]byte{}, listed: map[transferName]bool{}, spent: map[transferName]bool{}}
+		excerpt: command.NewExcerpt(nil), outcomes: map[command.Serial][]byte{}, listed: map[transferName]bool{}, spent: map[transferName]bool{},
+		undone: map[undoneHalf]bool{}}
 }
 
 func execute(t *testing.T, state kv.Reader, line string) kv.Batch {
