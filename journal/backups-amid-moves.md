@@ -27,5 +27,18 @@ so one dead node would have stopped backups just when they matter most. The chai
 ## Cost
 
 - A backup or a new archive starts late by up to one move, which may be hours at a low `--copy-rate`. A running archive is not affected.
-- A move whose chain is lost never ends, and the other chains must still be rescued. So `--partial` goes on after half a minute, and warns that erased players may be in the backup.
+- While a move is stalled and both its chains answer, as with a cut link or no majority of managers, there is no backup at all. That can be mended, so no flag gets past it.
+- A move whose chain is down may never end, and the other chains must still be rescued. So `--partial` goes on after half a minute, and warns.
+- A copy that starts over while the backup waits counts as stalled until it is past its earlier mark. The backup then fails, and can be run again.
 - A cluster that has ever moved slots gets one more question for each chain. That was not timed.
+
+## Tested by someone else
+
+- **`--partial` passed any stalled move,** and so held the erased player of the original report. It is now refused while both chains answer.
+- **A backup never ended, even with `--partial`, while a merge's source was down.** The target begins its copy again and again, so its count of bytes went between 0 and 1.8 MB,
+  and each change passed for progress. Only a new highest count does now. `TestTheOtherChainsAreRescuedAmidAMergeWhoseSourceIsDown` has it.
+- **Held:** rescues with either end of a split or a merge down or lost, each restored and read. Six backups and an archive while the number of chains changed every 1.5 s, under sales:
+  each backup took under 6 s and lacked the player who had just been erased, and in the four that were restored every sale was whole.
+
+**Left.** A rescue may hold a player whose erasure had reached only the chain that is down. Nothing that can be read knows of that erasure. To refuse, or to leave out the other chain,
+would give up the only backup of sound data. The spare rows alone could be left out of a target, but its tenure would then claim rows that the files lack, and a restored target could acquire the slots without them.

@@ -345,7 +345,7 @@ func TestABackupOfASplitThatNoManagerEndsLacksAnErasedPlayer(t *testing.T) {
 	_, err = store.EraseTag(clustertest.Context(t), erased)
 	must(t, err)
 	backup := t.TempDir()
-	expectRefusal(t, "a split or merge has stalled", "backup", backup, "--managers", managers(c))
+	expectRefusal(t, "a split or merge has stalled", "backup", backup, "--partial", "--managers", managers(c))
 	if files, _ := os.ReadDir(backup); len(files) > 0 {
 		t.Errorf("the refused backup has written %v", files)
 	}

@@ -57,3 +57,26 @@ func TestNoBackupBeginsAmidAStalledMerge(t *testing.T) {
 		t.Errorf("the erased data is in %v", paths)
 	}
 }
+
+// B12. The target's progress goes back and forth, since it keeps beginning its copy again.
+//
+//ci:long
+func TestTheOtherChainsAreRescuedAmidAMergeWhoseSourceIsDown(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 2, Settings: view.Settings{Chains: 2, Replicas: 1}, Prepare: func(p *cluster.Process) {
+		if p.Role == cluster.Node {
+			p.Argv = append(p.Argv, "--copy-rate=256KiB")
+		}
+	}})
+	store := dial(t, c)
+	for i := range 100 {
+		save := make([]byte, 64<<10)
+		rand.Read(save)
+		_, err := store.Commit(clustertest.Context(t), client.NewTxn().Set(fmt.Sprint("{a}", i), string(save)))
+		must(t, err)
+	}
+	picket(t, c, "settings", "--chains=1")
+	status := await(t, c, "the copy has begun", func(s *control.Status) bool { return len(s.Moves) > 0 && s.Moves[0].Done > 0 })
+	c.Process(status.Chain(status.Moves[0].From).Members[0]).Kill()
+	expectRefusal(t, "only 1 of 2 chains", "backup", t.TempDir(), "--partial", "--managers", managers(c))
+}

@@ -13,5 +13,5 @@ Scripts: `rust_backup_in_merge_has_erased`. **Fixed.**
 - **Weighed later, and not built.** The undone fix for plain backups alone would pass the script, but archives would still leak, and would have to refuse to go on from such a backup.
   A copied row that the source no longer has can safely be left out, since the target must delete it before it acquires. But the target's later entries bring older rows too,
   and each would need a question to the source, whose answer says nothing once the slots have left.
-- **Fix.** [A backup waits](../backups-amid-moves.md) until each chain has been seen without a move's second copy, and fails if the move has stalled. `--partial` goes on then, and warns.
+- **Fix.** [A backup waits](../backups-amid-moves.md) until each chain has been seen without a move's second copy, and fails if the move has stalled. `--partial` goes on only if one chain of the move cannot be read, and warns.
 - **Test.** `TestNoBackupBeginsAmidAStalledMerge` in `test`. The script expected the backup to succeed, so the test has taken its place.

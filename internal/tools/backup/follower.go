@@ -141,15 +141,15 @@ func (f *follower) advance(ctx context.Context, chains []view.ChainID, cut []vie
 const askedAtOnce = 128
 
 // readable returns those of the chains that have a member which answers a read just now. The managers may be down too, so it asks the members.
-func (f *follower) readable(ctx context.Context, chains []view.ChainID) []view.ChainID {
+func (c *cluster) readable(ctx context.Context, chains []view.ChainID) []view.ChainID {
 	var answered sync.Map
 	eachChain(ctx, chains, askedAtOnce, func(ctx context.Context, id view.ChainID) error {
 		ctx, enough := context.WithTimeout(ctx, nodeSilence)
 		defer enough()
 		var asking sync.WaitGroup
-		for _, node := range f.chain(id).Members {
+		for _, node := range c.chain(id).Members {
 			asking.Go(func() {
-				if _, err := f.ask(ctx, node, request{Action: actPosition, Chain: id}); err == nil || isFinal(err) {
+				if _, err := c.ask(ctx, node, request{Action: actPosition, Chain: id}); err == nil || isFinal(err) {
 					answered.Store(id, true)
 					enough()
 				}

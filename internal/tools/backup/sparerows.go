@@ -33,11 +33,12 @@ func awaitEarlierMoves(ctx context.Context, options Options) error {
 	if len(waiting) > 0 {
 		slog.Info("the backup waits for a split or merge to end", "chains", waiting)
 	}
+	reached := furthest{}
+	reached.advance(c.progressOf(waiting))
 	for len(waiting) > 0 && err == nil {
-		progress := c.progressOf(waiting)
 		err = c.persist(ctx, func(int) error {
 			waiting = c.withSpareRows(ctx, waiting)
-			if len(waiting) == 0 || !slices.Equal(c.progressOf(waiting), progress) {
+			if len(waiting) == 0 || reached.advance(c.progressOf(waiting)) {
 				return nil
 			}
 			return fmt.Errorf("chains %v: %w", waiting, errSpareRows)
@@ -46,11 +47,45 @@ func awaitEarlierMoves(ctx context.Context, options Options) error {
 	switch {
 	case !errors.Is(err, errSpareRows):
 		return cmp.Or(err, ctx.Err())
-	case options.Partial: // A move whose chain is lost never ends, and the other chains must still be rescued.
-		slog.Warn("this backup may hold players who were erased since a stalled split or merge began", "chains", waiting)
+	case !c.eachLacksAChain(ctx, waiting):
+		return fmt.Errorf("%w; nothing was written; mend what `picket status` shows, and run this again once the move has ended", err)
+	case options.Partial:
+		slog.Warn("this backup may hold players whose erasure had reached only the chain that is down", "chains", waiting)
 		return nil
 	}
-	return fmt.Errorf("%w; nothing was written; run this again once the move has ended, or give --partial to accept those rows", err)
+	return fmt.Errorf("%w; nothing was written; one chain of the move is down, so bring that back, or give --partial to rescue the others", err)
+}
+
+// furthest has the most bytes that each move, by its target, has been seen to have copied.
+// A target whose source is down begins its copy again and again, so a mere change is no progress.
+type furthest map[view.ChainID]int64
+
+// advance reports whether some move has got further than ever.
+func (f furthest) advance(moves []control.MoveStatus) (advanced bool) {
+	for _, move := range moves {
+		if move.Done > f[move.To] {
+			f[move.To], advanced = move.Done, true
+		}
+	}
+	return advanced
+}
+
+// eachLacksAChain reports whether each of the chains is in a move of which one end cannot be read. Such a move may never end,
+// and the other chains must still be rescued. Any other move can be mended, so no flag gets past it.
+func (c *cluster) eachLacksAChain(ctx context.Context, chains []view.ChainID) bool {
+	moves := c.progressOf(chains)
+	var ends []view.ChainID
+	for _, move := range moves {
+		ends = append(ends, move.From, move.To)
+	}
+	readable := slices.DeleteFunc(c.readable(ctx, ends), c.isLost)
+	chains = slices.Clone(chains)
+	for _, move := range moves {
+		if !slices.Contains(readable, move.From) || !slices.Contains(readable, move.To) {
+			chains = slices.DeleteFunc(chains, func(id view.ChainID) bool { return id == move.From || id == move.To })
+		}
+	}
+	return len(chains) == 0
 }
 
 // progressOf returns the ordered moves in which some chains have a part, as the newest status has them.
