@@ -2,10 +2,14 @@ package backup_test
 
 import (
 	"context"
+	"crypto/rand"
+	"fmt"
 	"testing"
 
 	"github.com/tallow-arcade/picket/client"
+	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/net/control"
 	"github.com/tallow-arcade/picket/internal/tools/backup"
 )
 
@@ -75,4 +79,43 @@ func TestAPendingRoyaltyRevivesNoErasedPlayer(t *testing.T) {
 	eventually(t, "the sale is done", func() bool { return s.store.Transfer(clustertest.Context(t), sale) == nil })
 	s.expectNumber(seller, 270)
 	s.expectNumber(smith, 0)
+}
+
+// The two chains of a merge are restored in turn, so the first cannot end a gift that the second has pending.
+//
+//ci:long
+func TestAGiftFromAMergesOtherChainRevivesNoErasedPlayer(t *testing.T) {
+	const giver, player = "{b}coins", "{a}coins" // in chains 0 and 1
+	config := withChains(2)
+	config.Nodes, config.Settings.Replicas = 4, 2
+	config.Prepare = func(p *cluster.Process) {
+		if p.Role == cluster.Node {
+			p.Argv = append(p.Argv, "--copy-rate=64KiB")
+		}
+	}
+	s, sent := start(t, config), gift("gift", giver, player, 50)
+	dir := s.archiveWhilePending(giver, sent)
+	s.awaitOwnNodes()
+	for i := range 200 { // With these, the merge takes minutes.
+		save := make([]byte, 64<<10)
+		rand.Read(save)
+		s.commit(client.NewTxn().Set(fmt.Sprint("{d}", i), string(save)))
+	}
+	s.expectOutput(nil, "settings", "--chains=1")
+	s.awaitStatus(func(s *control.Status) bool { return len(s.Moves) > 0 && s.Moves[0].Ordered })
+	s.wipe(s.Nodes())
+	s.awaitStatus(func(s *control.Status) bool { return s.Chain(0).Lost && s.Chain(1).Lost })
+
+	s.expectExit(3, `"gift": it is for a tag of --erase`, "restore", dir, "--chain=1", "--partial", "--erase", player)
+	s.awaitStatus(func(s *control.Status) bool { return len(s.Moves) == 0 })
+	mended, err := backup.RestoreChain(clustertest.Context(t), s.options(), dir, 0, []string{player})
+	must(t, err)
+	s.expectUndone(mended, map[string]string{"gift": "outcome"})
+	if err := s.store.Transfer(clustertest.Context(t), sent); err == nil {
+		t.Error("the gift has been delivered again")
+	}
+	s.expectNumber(giver, 950)
+	if found, err := s.store.Exists(clustertest.Context(t), player); found || err != nil {
+		t.Errorf("the erased player is back: %v", err)
+	}
 }
