@@ -185,7 +185,7 @@ func printCrossings(m *backup.Mended) {
 			fmt.Printf("  %q: it is for a tag of --erase, and was pending in another lost chain. Give that chain's restore the same --erase, "+
 				"or else run TAGERASE again once the transfer has ended; its steps are %s\n", t.ID, t.Steps)
 		} else if t.Undone == "both" {
-			fmt.Printf("  %q: both its halves are now undone, and its ID stays spent; the other chain's list has it too, so if you have put it right, look again\n", t.ID)
+			fmt.Printf("  %q: both its halves are now undone, though a repeat may say DONE; if you have put it right from the other chain's list, look again\n", t.ID)
 		} else if t.Undone == "remedy" {
 			fmt.Printf("  %q: the other chain's restore has listed it; if you put it right on this chain, look whether that is now undone\n", t.ID)
 		} else if t.Undone == "payout" || t.Undone == "refund" {

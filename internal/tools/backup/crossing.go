@@ -18,7 +18,7 @@ import (
 type Crossing struct {
 	ID string
 	// Undone is the "home" or the "away" half. Of a transfer that was pending at the cut, it is only the home's "payout" or "refund".
-	// It is "both" if this or an earlier restore of the other chain undoes the other half, and lists it too.
+	// It is "both" if this or an earlier restore of the other chain undoes the other half.
 	// It is the "remedy" if such a restore has listed it, and this one undoes only what may have been done since to put it right.
 	// It is the "outcome" if nobody knows that any more. The home has then given, and been neither paid nor refunded.
 	// It is "unasked" if the file that has that could not be read. It then stays pending, for good if that chain has forgotten it.

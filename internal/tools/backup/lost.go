@@ -91,6 +91,8 @@ type loss struct {
 	// receipts are of the transfers that began there later, and the outcomes of those that it had from others.
 	receipts kv.Batch
 	spent    map[transferName]bool // those transfers
+	// undoneNotes name the halves in other chains' logs that this restore undoes.
+	undoneNotes kv.Batch
 	// archived is how far the archive has each chain.
 	archived []view.Position
 	// since has each chain's outbox from the cut on.
@@ -397,6 +399,9 @@ func (l *loss) note(ctx context.Context, other view.ChainID, effects kv.Batch, s
 // noteTransfer lists the transfer that an entry delivers or settles, if the restore undoes just one of its halves.
 func (l *loss) noteTransfer(ctx context.Context, other view.ChainID, effects kv.Batch, since *command.Excerpt) error {
 	defer since.Apply(effects)
+	if l.strayed {
+		l.noteUndone(other, effects, since)
+	}
 	if d, found := command.DeliveryIn(effects); found && (d.Origin == l.chain || l.strayed) {
 		var slot *view.Slot
 		if len(d.Keys) > 0 {
@@ -637,7 +642,7 @@ func (l *loss) searchBack(ctx context.Context, id view.ChainID, found func(*comm
 
 // complete does what no client may come before, once the chain has all its rows. It does no harm to do any of it twice.
 func (l *loss) complete(ctx context.Context, f *filler) error {
-	chunks, err := inChunks(slices.Concat(command.BlindSpotRows(l.BlindSpots), l.receipts))
+	chunks, err := inChunks(slices.Concat(command.BlindSpotRows(l.BlindSpots), l.receipts, l.notesForLeftOut()))
 	if err != nil {
 		return err
 	}

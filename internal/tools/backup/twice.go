@@ -91,6 +91,9 @@ func (l *loss) noteListed(step kv.Batch) {
 	for _, t := range linesIn(step) {
 		l.undone[undoneHalf{transferName{t.Home, t.Number}, t.Undone}] = true
 	}
+	for _, half := range undoneIn(step) {
+		l.undone[half] = true
+	}
 }
 
 func linesIn(step kv.Batch) (lines []listedTransfer) {
