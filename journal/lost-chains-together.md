@@ -73,6 +73,21 @@ It was worked through against the code, and these stood in the way. All of this 
 The order that follows: build the key space and write the rows, with their erasure, in one release. Have the restore compare them with today's list in the seeded tests.
 Delete the logs' path in the release after, when no cluster and no usable backup lacks the rows.
 
+## Tested by someone else
+
+Sales with a ledger line in each half ran while three to five of eight chains lost their disks. Each line of the lists was then compared with the ledgers and the balances, and every request was repeated.
+That was done about 70 times: at rest, amid splits and amid merges, and with the command killed before the first opening or just after it. No transfer paid twice, no balance left its ledger, and no whole list lacked a line.
+
+- **False lines.** In 15 of the first 40 runs, up to 61 lines said that the other half stands, though it was undone too. Its slot had moved to another of the lost chains, which went back to the cut.
+  The list was called incomplete, but to act on such a line makes or destroys goods. `compareLists` now has both chains list it as undone on both sides, and the 18 runs that followed had none.
+  `TestNoListCountsOnAHalfThatAnotherLostChainUndoes` failed before.
+- **The same, in a list that passed for whole.** A merge's left-out chain is restored by a later command, which had nothing to compare with. That showed in one of the next four such runs.
+  The earlier restore now leaves in its feed the name of each half that it has undone. To judge by the transfer's time, or by the slots alone, would have been a guess. `TestALeftOutChainLearnsWhichHalvesAnEarlierRestoreHasUndone` failed before.
+- **A killed run never printed the restored time** of the chains that it had opened, and the next run leaves those out. Each list now begins with it.
+- **Held:** `--partial` after the feeds had run out, with this release's command on `e1856781`'s nodes and the reverse, and through a roll in either direction.
+  Until the nodes are rolled, they still let a UUIDv7 through a blind spot.
+- [Status does not show a blind spot](bugs/blind_spot_not_in_status.md).
+
 ## Left
 
 - If both chains of an unfinished split are lost, the target's slots come back as of the last cut, and the command prints that time. Its recent changes could be used,
