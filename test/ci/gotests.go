@@ -46,19 +46,18 @@ var racing = []string{"GORACE=atexit_sleep_ms=0"}
 const testCores = 3
 
 // sharedCores says how many of its three cores a job of tests shares with another. A shared core counts as half,
-// and a job books enough that its usual use is at most 60% of that. One that was never measured books two.
+// and a job books enough that its usual use is at most 60% of that. None books less than two, since a test's bursts are far above its mean.
 func sharedCores(usual cost) int {
 	if usual.busy == 0 {
 		return 2
 	}
-	return min(testCores, max(0, int(2*(testCores-usual.busy/0.6))))
+	return min(2, max(0, int(2*(testCores-usual.busy/0.6))))
 }
 
 // mayBeLoaded reports whether a long test may fail nodes under load. With too few cores, healthy nodes would then
-// lose their leases too. Such a test shares no core, unless it was measured to need less than one.
+// lose their leases too. Such a test shares no core.
 func mayBeLoaded(pkg goPackage, j job, usual cost) bool {
-	long := strings.HasPrefix(j.name, "long/") && (pkg.dir == "test" || usual.took == 0 || usual.took > 45*time.Second)
-	return long && (usual.busy == 0 || usual.busy >= 1)
+	return strings.HasPrefix(j.name, "long/") && (pkg.dir == "test" || usual.took == 0 || usual.took > 45*time.Second)
 }
 
 // goTest is a test, and what the lines //ci:long, //ci:cores N and //ci:alone in its comment ask for.

@@ -180,7 +180,7 @@ func TestSeedsTakeWhatTestsLeaveButNothingOfADrill(t *testing.T) {
 }
 
 func TestATestBooksCoresByItsUse(t *testing.T) {
-	for busy, want := range map[float64]time.Duration{0.5: 300, 0: 400, 1.1: 400, 2.5: 600} {
+	for busy, want := range map[float64]time.Duration{0.5: 400, 0: 400, 1.1: 400, 2.5: 600} {
 		p := &plan{machine: machine{cores: numbered(12)}}
 		for range 24 {
 			p.add(job{cores: testCores, shared: sharedCores(cost{busy: busy}), usual: cost{took: 100}})
