@@ -13,6 +13,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [fixes-in-f1a3a4a](fixes-in-f1a3a4a.md): what that release fixed, as its users saw it
 - [after-07516e4a](after-07516e4a.md): the testing of that release and of its fixes, what the fixes cost, and the untried leads
 - [where-time-goes](where-time-goes.md): 1.5 TB on 484 machines: each phase beside its limit, and why the last were last
+- [after-e1856781](after-e1856781.md): ending that release's known losses: what it cost, what is left, and the untried leads
 - [no-fix](no-fix.md): the losses and wrong answers that no system could avoid, each with its proof
 - [noise](noise.md): the drills on a host that freezes processes and holds syncs
 - [contradictions](contradictions.md): where that release's documents disagreed, and which side was mended
