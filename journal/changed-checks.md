@@ -324,3 +324,139 @@ Nothing was done about these after `07516e4a`. The tables above have each one's 
 | `TestAnOpenSlotThatAReadMeetsBreaksTheProof` | Gone with its function. Two long tests on real Redis take its place | Stricter; they caught three of three mutants |
 | `TestM11AFullDiskNeitherEndsNorRenewsTheDoubtOfAnAbandonedFolder` | Vouches by the manager's own path | As strict |
 | `test/known/otter_second_reset_hides_move.py` | Sends traffic after the reset, to show what the narrowing leaves | None; it is expected to fail |
+
+## After `e1856781`
+
+Each verdict is that of a reader who did not write the change. "Outside" scripts were written to show a bug of that release, and are not in this repository.
+A row that says "mine" or "no second reader" is that reader's own change.
+
+### Formats, limits at home and the queue
+
+| Check | Change | Second reader |
+|---|---|---|
+| Planner stories `absence`, `balance`, `recovery`, `slow` | New outputs, with cells | As strict: same steps, exact outputs, and each still shows what its comment says. In `balance` the survivors hold 25-28 replicas, not 26-27, since a repair stays in its cell |
+| `TestAClusterWithoutCellsDriftsIntoThem` | Its first layout is made by hand | As strict: same precondition (no cells, 25 peers) and same bound |
+| The chain's harness | Delivers probes | Stricter: they meet the holds of entries. No story's output changed |
+| `TestFillLosesToApply`, `TestANewKeyIsNeverTakenForAbsent`, `TestAWriteBackHoldsFewOfTheRecordsThatItReads`, `TestPowerCutAmidASplitWriteBack` | Staged with keys that must be read | As strict: six hand-made faults were each caught, three times of three |
+| `TestBundledIDsAgainstModel` | Lost its step from format 8 | **Was weaker:** it no longer began with rows, and its peer could bundle. Mended; my mend has had no second reader |
+| `TestAnOlderClusterIsToldTheStepToTake` | From format 9, not 7 | **Was weaker:** it hid that a manager of format 8 or older named no step. It now asks one, and wants `e1856781` named. Seen to fail |
+| `TestTheFeedShowsEvidenceOnlyToAUserWhoMayReadIt` | The expected page is made by a replacement | As strict: it fails if nothing was replaced |
+| Refusals in `internal/server`, `TestReleasedProgramsBuyOnceThroughARoll`, the client's retries | One word only | As strict for format 10, and the last now buys after the upgrade too |
+| `TestRequestIDsOutlastARollBackAndAnUpgrade`, `TestDataOfFormat*`, `TestRollFromTheLastRelease`, the tests of old commands and backups | Roll with `e1856781`; old releases still write the data | As strict; format 10's data is new. Read, not run by me |
+| `TestALeaderboardIsRestoredFromAnArchive` | Lost its refusals at format 8 | As strict: `TestACommandOfTheLastRelease...` has the refusal of too new a backup |
+| Manager's encoding, `memory_test`, `relayout_test`, the peers' frames and views | Lost their halves for formats 8 and 9 | As strict: plain JSON and protobuf frames are still read. Rebuilds from real nodes of formats 8 and 9 rose to 10 |
+| Deleted: every `...WaitForTheUpgrade`, `since_test.go`, `TestRollFromFormat9`, `TestNoPromiseStandsBelowFormatNine`, `TestNoSumsAreOnFileWhileARollbackIsPossible`, `TestACommandThatKnowsNoMoves...` and the like | Deleted | Each tested only a dropped gate. With `since_test.go` goes the one guard that a new command names its format; CONTRIBUTING.md now says it in words |
+| CI's jobs | Queue rebuilt | Both `-list`s compared at 2ae8ff31. All are there but known/*, a renamed package, eight tests renamed or deleted above, and two that "Restore all lost chains" deleted (`TestAPartInAnotherLostChainMayHaveBeenPaid`, `TestAChainThatOpensMeanwhileListsNoNewTransfer`; not judged here). Seeds 0 to 95,999 each once. Drills, audit, lints and mutants have the same arguments |
+| `movemodel`, `sim/lanes`, `lineage`, `timeofday` | No race detector | As strict: only `lineage` starts goroutines, as its test's own workers, and that package has no variables |
+| `overload`, `greedy`, `hot-key` | 16 cores, not 32, with seeds on the rest | Same loads and limits. Not weaker, though a busy neighbour is new. Read, not run |
+| Clockless packages | Timeout of 2 h, not 30 min | No assertion changes; a hang is told later |
+| The store's cold tests | A disk that cannot crash | As strict: those that crash keep the old one |
+| `.ci/lint-scripts`, the queue's own tests | More files; shared cores | Stricter. The queue's tests assert the new rules; I read their assertions only |
+| `TRYAGAIN` in `lab/history`, the drills' `retryable`, the audit, `pauseChain` | Mine: no longer accepted | Stricter; no second reader yet |
+
+### The import, exports and a tag's restore
+
+| Check | Change | Second reader |
+|---|---|---|
+| Outside: movein_item51, movein_second_redis --tunnel, movein_k2_field_deadline_undone, movein_empty_key_name | They wait for `safe` with no fence | Outdated. A copy that fences first holds in all four. The project's tests are as strict |
+| Outside: movein_spent_items_come_back | A broken connection ends the run | Outdated. A copy that runs the import again at each break holds. TestAListedKeyThatAClientEmptiesStaysEmpty is as strict |
+| Outside: movein_safe_after_given_replica_detaches (both) | A replica as `--from` is refused | Outdated by the refusal, which TestAReplicaIsNotFollowed checks |
+| known otter, vesper, movein_k14 | Deleted | As strict: TestASecondReset..., TestASourceThatMayEvictIsRefused, TestOnlyAFence... |
+| known weir, sluice | They wait for `following`, and fence at the end; weir lost `--no-eval` | The same limits. `--no-eval` is now a refusal, tested in test/import_rights_test.go. Both still fail, and weir's control holds. Sluice's control failed twice on saturated cores (the last look ran out of time), and holds on quiet ones, as e1856781's does |
+| The importer's tests of proofs, silence and a follower without scripts | Deleted with their subject | Right. Of 15 guards that were broken by hand, the tests missed two, and caught the look through the user's address only by timing out. TestAFenceThatIsLiftedDuringARoundIsNotSafe, TestASplitJustBeforeATagsRestoreEmptiesNoSavedKey and TestAnAddressThatLeadsElsewhereEndsTheRun now catch those |
+| The importer's tests of unseen and nested replicas | Deleted; the fence takes their place | As strict only if the fence goes through the clients' address. docs/import.md now fences other servers only after `safe` |
+| The importer tests' `reach` and `follow` | They fence, and agree to a list | As strict: the tests of consent withhold it, and fail without the question or the copy |
+| backup/moves_test.go | Exact totals, and no wallet above the restore's | Was weaker. It again checks each wallet exactly |
+| backup/lines_test.go, command/payees_test.go, test/record/tools.go | They count `PENDING` lines | As strict (the record's was only read) |
+| importer's `expectEnd` (mine) | It also wants no stale reason in the last status | Stricter; no second reader |
+
+### Libraries and tenants
+
+| Check | Change | Second reader |
+|---|---|---|
+| Outside: open_glide_watch_loses_update (and --split); known/bobbin_glide_watch_loses_updates | Outdated by the refusal (no verdict, also with --control). Now TestStockClientsUseMultiWatchAndStreams "gets no WATCH", and TestALibraryThatCanLoseAWatchGetsNone | As strict: the real glide is refused, and so is its EXEC. With glide off the list, the in-process test fails |
+| That test's ioredis case | Asserts the refusal and the aborted EXEC | As strict for what is still allowed |
+| Outside: redis_write_passes_moved; known/callers_k13 | The first is outdated (no verdict); the outside callers_k13 holds, also with --control. Now TestANodeThatStaysForwardsAndNeverSaysMoved and TestAMovedSlotStaysMovedToTheSameNode | Stricter. The first fails if a node that stays says MOVED |
+| Six tests of hints | moved_test.go | As strict, but for one gap: nothing tested a client whose map is older than the former heads, and that was broken. Added TestAStoppingNodeWarnsAClientWhoseMapIsOlderThanTheFormerHeads |
+| TestAMovedWatchDoomsOnlyATransactionOfItsSlot | Its EXEC now aborts for a MOVED, and not for the lost WATCH | Weaker alone: it passes without the lost-WATCH rule. TestAFailedWatchAbortsOnlyWhatMayRestOnIt and TestWatch fail without the slots' record, so the rule is still held |
+| Simulator: P4 | Five mutants for four, and two excuses gone | Stricter. Every P4 mutant was run again, and is caught |
+| Outside: tenants_scan_shows_others_keys, tenants_k25_refusal_shows_value | Outdated by refusals (no verdict) | As strict. Both hold in copies with rules of today's form (`+scan +picket\|scan`; `~{t1:*`), the second for OUTCOME and the feed alike |
+| known/apps_tenant_feed_lacks_erasure, tenants_scan_counts_others_keys | Two tests in acl_test.go; TestATenantIsToldOfAnErasureOfSeveralCalls | As strict. The first script's story holds on real processes with `~{t1:*` |
+| Tenants' rules in both tenants_test.go and test/record/run.py | Scans by name, and patterns that name their tags | As strict. The record's tenant sends no KEYS |
+| TestANodeThatHasLostItsFolder... | TestANodeScansEveryChainUnlessItsFolderHasServedAtItsAddress | Stricter: three cases for one. A fourth is added, for a copied folder |
+| TestNodeRedisIsToldOf...: a second scan at the first one's cursor | Gets the error | Sound, but it hid that any two scans side by side failed with no change of heads. Added TestNodeRedisScansThatShareACursorKeepTheirRecord |
+| TestTransactionsAgainstRedis | For the first DISCARD after an EXEC, it expects OK in place of Redis's error. Same seed and requests | |
+
+### Lost chains and backups
+
+| Check | Change | Second reader |
+|---|---|---|
+| known `relic_sale_refused_after_two_losses` | `TestASaleStaysDoneThoughItsRestoredSellerLacksTheGoods`, with and without `--partial` | As strict. The script's two commands are now refused, which `TestNoChainIsRestoredAheadOfOneThatMayComeBack` holds |
+| known `rust_backup_in_merge_has_erased` | `TestNoBackupBeginsAmidAStalledMerge` | As strict for a plain backup. Nothing tried `--partial`, which leaked: now refused, and in the split's test below |
+| known `thorn_started_over_feed_deletes_live_keys` | `TestTheFeedOfARestoreThatStartedOverHasNothingOfTheFirstRun` | Same cause, simpler staging. The script, with `--partial` on its first run, holds |
+| Outside: `backup_many_transfers_block_restore` | Outdated: it names one of several lost chains | Agreed. `TestALostChainsLaterTransfersTakeManyChunks` is unchanged. |
+| Outside: `backup_two_interrupted_chains_wait_on_each_other` | Outdated. `TestTwoInterruptedChainsBothCarryOn` | As strict: both are sealed, and carry on with no `--partial`. Real kills before and between the openings held too |
+| `command/fastids_test.go` | Deleted. `TestAFastIDPaysOnceThoughTheFeedThatHadItHasRunOut`, `TestABlindSpotRefusesOnly...` | Stricter: a fast ID, other steps and another payee are all refused |
+| `TestASnapshotWithReleasedRowsIsNotCarriedOn` | Deleted with its code | Sound by reading: a backup now waits for the move's end, and that step makes `carryOn` take a new snapshot. No test of its own |
+| `TestAChainThatDidNotWaitForAnotherPaysNoTransferTwice` | `TestNoChainIsRestoredAheadOfOneThatMayComeBack` | Stricter: the mode is refused |
+| `waiting_test.go` and the other tests of two lost chains | Restaged for one command | As strict. Only the assertions of waiting, and of a second survey, went with their code |
+| `TestABlindSpotRefusesOnly...`, `TestChainsThatAreLostTogether...`, `TestATransferThatLeftNoTrace...` | More must be refused | Stricter. Another home still has to pass, and so does everything after `trust-ids` |
+| `TestAPartInAnotherLostChainMayHaveBeenPaid` | `...IsUnpaid` | As strict, with `TestAPartInAnotherChainMayHaveBeenPaidIfTheListIsIncomplete`, which does cover `Unsure` |
+| `TestAGiftFromAnotherLostChainRevivesNoErasedPlayer` | No "erasure" line | Was weaker. `TestAGiftFromAMergesOtherChainRevivesNoErasedPlayer` now holds that line, and its advice |
+| `TestABackupOfASplitThatNoManagerEnds...` | A refusal, then a clean backup | As strict on erasure. The tester has since added `--partial` to the refused command (**that edit has no second reader**) |
+| `TestATargetThatReturnsAfterItsMoveWasCalledOff...` | The tester added two writes, and a case with a damaged log | **No second reader.** The assertions are unchanged |
+
+### Notices, empty folders and the drills
+
+| Check | Change | Second reader |
+|---|---|---|
+| `moment`, staging | Withholds only maps | As strict. The claims are unchanged; CI's run had 242, 254 and 243 chains half told. No act loses the majority between a notice and its view; tried by hand under load, and it held |
+| `partition`, `cutInTwo` | Minority of (n-1)/2 | The same 3 of 7 at the drill's size. An even split now waits by design, and no drill plays it |
+| `survivor`, `flipped-bits`, `catch-up`, `clock` | Declare four of five lost | As strict for lost writes. They no longer show an automatic takeover, which the product has dropped at that size. `takeover` and the auditor still do; four of nine held by hand under load |
+| `node-disk` | Gave up the empty folder after the good disk was back | Was weaker: the wait for the empty folder could hide a chain that did without the good disk. Now given up as soon as it is awaited |
+| `chaos`, `feed`, the auditor's mend | Declare a wiped disk lost when status waits for it | As strict for data; `chaos` counts the wait within its 10 s. They take status's word that a folder is empty |
+| Drill mutant V7 | Breaks the bar and the notice | Shows that the claim can fail, and no longer the bar's count alone, which the simulator's mutant has. Read, not run |
+| `TestFollowersRestartAfterThreeNodesDie` | `node lost` before the restart | Was weaker: lost witnesses do not count, which hid its bug. The managers must now commit before that word |
+| `TestSpareReplacesALostNode`, `TestOneBadBitOnEachNode`, `TestAScrubMendsColdData`, `TestReplicasChangeBothWays`, `TestCopiesAndAnEmptyFolder...`, three planner tests, stories `bootstrap` and `takeover` | `node lost` | As strict for their subjects |
+| `TestManagersThatAreRolledBackForkNoChain` | Replaces four tests of copied managers | As strict: it stages a real forgotten removal. With M11 broken by hand, two of its three cases fail; the bar holds the third. Two silent members beside copied managers now go on by design |
+| `TestAStoppedChainWaitsForTheDiskOfAnEmptyFolder` | Replaces `known_returning_disk_cut` | As strict. Fails with the rule broken |
+| `TestTheMomentAtFullSize` | Commits notices first | As strict; it now counts true views only |
+| Simulator's operator; regions story seats every node | New | As strict, given the new limit: it declares only the truly dead, within the same 10 s |
+| Mutant "L5 need a manager" | Deleted, though views of format 10 still use the line | `chain/testdata/arbiters` fails without the line |
+| Sick-node drills, "no healthy member is removed" | Excused after a probed stall of half a lease | The same with no such stall; weaker with one, by design. It also excused removals as slow or losing packets. Now only silence is excused |
+| "The sick node stays out" | Names only the sick node | As strict with no stall, since any other removal fails. After an excused removal nothing checks that the healthy node returns; the simulator excuses none |
+| Limits that grow with noise | `inTime`, `waitOut` | Identical without `--noise`. The host's stalls lengthen no limit |
+| `moment` no longer retries | Waits for `even`; no chain is exempt | Stricter |
+
+### The feed and the time
+
+| Check | Change | Second reader |
+|---|---|---|
+| `TestFollowAgainstAModel` | Demands each key's very next write; 400 pasts | Stricter on gaps, but it had lost any bound on what a reader skips in 6 pasts of 7. It now demands every write since each chain's last departure, and since the start. Four faults put in by hand fail it or its neighbours |
+| client/feedorder_test.go, feednewest_test.go | Deleted with the holds; feedstart_test.go | As strict for what remains, except that ignoring the `+n` bound failed none of the model and start tests. Added `TestOldestCursorsDoNotSlidePastALaterWrite`, which fails then |
+| `TestAnUnrelatedChainThatIsDownHoldsNoPage` | Deleted | Weaker by design: a new reader waits for every chain. promises.md says so |
+| `followUntil`'s two tests, `TestARestoredHeirsFeedWaitsForItsSource` | Start from saved cursors | As strict for saved cursors, which are now all that wait |
+| `TestARestoredChainsFeedFollowsNoOlderChangeOf...` | Only "100", and `FELLOFF` beside an old cursor | As strict: exact on both |
+| store/feed's linger test | A freeze and a release linger too | As strict; follows the design |
+| timeofday's tests; the manager's `TestEveryJumpAsksTheOperator` | Demand the doubt where a jump was believed | Stricter. The minority test's outage went from 90 to 10 minutes, so that case now needs the operator, by design. The test of exactly an hour has no subject left |
+| Stories `expiry` and `doubt`, `TestALongJumpAhead...`, `TestADoubtHoldsUpNoPlainTransfer` | `UNAVAILABLE` where a key was shown | As strict: a key that had been deleted would give nil |
+| Simulator's `NotOverdue` | Replaces `NotStranded` | Stricter: refused if and only if due, at all times |
+| Simulator's `checkRentalsEnd` | Skipped in a start's doubt, now after `restartAll` too | Weaker by design, since the stored time lacks the outage. It runs again once the clocks are right |
+| `clocks_former_member_deletes_rentals`, `_keeps_alarm`, `_renews_doubt --step` | No verdict: they wait for a jump to be believed | Outdated. My copies with `picket clock accept` held (the first also needs `picket node lost`). In the project: the chain's story "a former member keeps no time", and the simulator's story of time |
+| `design_feed_resume_deadlocks` | No verdict: no cursors are saved while a chain is paused | Outdated. My copy from saved cursors held. In the project: the model test's restarts amid moves |
+
+### Reused chain IDs, and two checks that CI failed
+
+| Check | Change | Second reader |
+|---|---|---|
+| `atlas_reused_id_dispossesses_sound_chain` | Replaced by `TestADiskThatReturnsWithAReusedChainIDHarmsNoChain` | Agreed. The reuse is now allowed, and the test checks both chains' keys. It brings back a disk with the namesake alone. A whole disk is in the new known script `atlas_forgotten_disk_cannot_be_rebuilt_from` |
+| The moment drill, "every node serves scans of every chain" | A chain with a silent member is scanned with `MATCH` | The old claim was wrong: such a chain cannot delete an overdue rental, and no page may list one (E3). The new one passed on an empty page, so it was weaker than it had to be. The page must now list the shelf's key. A chain below `min-replicas` cannot commit either, and is scanned in the same way |
+| `TestATenantFollowsItsRedis` | The follower's tenant names its tags, and a tenant with no feed does a plain import | Agreed, since the feed now needs such patterns. Added: a follower with no feed says why it waits. The test also fails at once on "access denied", which its check for `NOPERM` missed |
+
+### Changed last
+
+| Check | Change | Second reader |
+|---|---|---|
+| `TestTransactionsAgainstRedis` | Expects `OK` for one `DISCARD` after an `EXEC` | It follows a documented difference. The seed and the requests are the same |
+| The mutant "C8 count members that were removed later" | No longer caught in about 8,000 seeds, since takeovers need most witnesses. A story now stages its case | None. It only adds a check: all 375 of its seeds pass, and 257 fail with the mutant |
+| `TestATestBooksCoresByItsUse` | A light test books two cores, not one and a half | None. Tests share less |
