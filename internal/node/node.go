@@ -70,8 +70,8 @@ type Options struct {
 type node struct {
 	Options
 	started chain.Time
-	ended   []view.Incarnation           // see view.NodeReport
-	tenures map[view.ChainID]view.Tenure // as they were on the disk at the start
+	ended   []view.Incarnation            // see view.NodeReport
+	tenures map[view.ChainID]storedTenure // as they were on the disk at the start
 	// ctx ends when the node stops, and workers must end before its store closes.
 	ctx     context.Context
 	workers sync.WaitGroup

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// MaxChainIDs is how many chains a cluster can make in its life, since no ID is used twice. The store takes an ID's top bit.
+// MaxChainIDs is how many chains a cluster can make in its life, since the managers use no ID twice. The store takes an ID's top bit.
 const MaxChainIDs = 1 << 15
 
 // Range is the slots from First to Last, with both.
@@ -122,7 +122,14 @@ type Holding struct {
 	Retired bool `json:"retired,omitempty"`
 	// Gone says that it has no members any more either. Its gaps stay, for the copies that have yet to return (C9).
 	Gone bool `json:"gone,omitempty"`
+	// Era is set in a chain that was made after a rebuild, from format 11 on. Its own views are all above this number,
+	// and those of any chain that the rebuild missed are below. So every position in a log says which of the two it is of (M12).
+	Era Number `json:"era,omitempty"`
 }
+
+// Predates reports whether a log that ends here is of a namesake: an earlier chain with the same ID, which a rebuild missed (M12).
+// The restore of a lost chain begins its log in view 0, which is of no era.
+func (p Position) Predates(era Number) bool { return 0 < p.View && p.View < era }
 
 // MayBeMissed reports whether the chain has gone with no move on record, as an ID has that a split passed over.
 // A rebuild may have missed such a chain, and the next may bring it back (M5).

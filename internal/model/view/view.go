@@ -11,9 +11,9 @@ import (
 )
 
 type (
-	// ChainID names a chain. Chains are numbered from 0, as they are made, and no number is used twice.
+	// ChainID names a chain. Chains are numbered from 0, as they are made, and only a rebuild can make two share a number (M12).
 	ChainID uint16
-	// Number orders the views of one chain. The first view is 1.
+	// Number orders the views of one chain. The first view is one above the chain's Holding.Era.
 	Number uint64
 	// Seq is an entry's place in its chain's log. The first entry is 1.
 	Seq uint64

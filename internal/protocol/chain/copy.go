@@ -18,6 +18,9 @@ func (r *Replica) knowsGaps() bool { return r.past.HasGapsUpTo(r.view) }
 // diverged reports whether this copy holds a history that its chain went on without (C5).
 func (r *Replica) diverged() bool {
 	last := r.log.last()
+	if r.isNamesake() { // It is no history of this chain, whatever gap it falls into (M12).
+		return false
+	}
 	if !r.isMember() && r.past.InGap(last) && slices.ContainsFunc(r.log.entries, r.isWriteLostToCopies) {
 		return true
 	}

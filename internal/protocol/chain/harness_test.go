@@ -28,7 +28,7 @@ type world struct {
 	newest       view.View
 	gaps         []view.Gap
 	noMajority   bool
-	forked       view.Number
+	forked, era  view.Number
 	unstored     bool
 	arbiters     view.Arbiters
 	incarnations view.Incarnation

@@ -252,6 +252,7 @@ func (r *Replica) beat() {
 	r.repeatFetch()
 	r.askWhoHolds()
 	r.keepStrandedKeys()
+	r.clearNamesake()
 	r.reviewWarmMate()
 	if r.sealUnknown {
 		r.reviewSeal()

@@ -43,7 +43,7 @@ func (r *Replica) summarize() summary {
 
 // mayOfferLog waits for the gaps too, since C3 may make a member of this replica, and its log would then be cut (C7).
 func (r *Replica) mayOfferLog() bool {
-	return !r.replacing && r.log.synced == r.log.last().Seq && r.knowsGaps() && !r.hasStrandedKeys()
+	return !r.replacing && r.log.synced == r.log.last().Seq && r.knowsGaps() && !r.hasStrandedKeys() && !r.isNamesake()
 }
 
 func (r *Replica) reportChanges() {
@@ -65,7 +65,7 @@ func (r *Replica) Report(now Time) view.Report {
 		Chain: r.chain, Incarnation: r.incarnation, View: r.view.Number, Opened: r.opened,
 		Writable: s.writable, Restoring: s.restoring, Level: s.level, Copy: r.copying, CopyFrom: r.copyingFrom, Diverged: r.diverged(),
 	}
-	if r.tenure.Move.Epoch != 0 || r.tenure.Settled != 0 {
+	if r.tenure.Epoch() != 0 && r.ownsTenure() {
 		report.Tenure = new(r.tenure)
 	}
 	if !r.isMember() && r.mayOfferLog() {

@@ -29,6 +29,7 @@ import (
 //	unstored on|off    the maps of new views say that the manager does not know them to be open, or it now does
 //	forked             learners are told that the views before the newest may have been issued twice
 //	halt a             ... or that it has two histories
+//	era, tell a        the views before the newest were a namesake's (M12), and a gets a map that says so; or tell-halted a
 //	gap a              the next view goes on from a's log (C3), and later maps say so
 //	forget             later maps say only that gaps before the newest view have been forgotten
 //	save a, revert a   a's disk is copied, or a restarts on that copy
@@ -142,6 +143,8 @@ func (w *world) do(line string) error {
 		w.gaps = []view.Gap{{GivenUp: true, Forgot: w.newest.Number}}
 	case "forked":
 		w.forked = w.newest.Number
+	case "era":
+		w.era = w.newest.Number
 	case "majority":
 		w.noMajority = args[0] == "off"
 	case "wait", "jump":
@@ -169,6 +172,8 @@ func (n *node) do(verb string, args []string) error {
 		n.Assign(n.now, &view.Assignment{View: n.newest, Learners: []view.Learner{{Node: n.name, Source: args[0]}}, Gaps: n.gaps, Forked: n.forked})
 	case "fence", "whole", "halt":
 		n.Assign(n.now, &view.Assignment{View: n.newest, Recovering: verb == "fence", Whole: verb == "whole", Halted: verb == "halt", Gaps: n.gaps})
+	case "tell", "tell-halted":
+		n.Assign(n.now, &view.Assignment{View: n.newest, Holding: view.Holding{Era: n.era}, Halted: verb != "tell", Gaps: n.gaps})
 	case "gap", "gap-from-copies":
 		n.gaps = append(n.gaps, view.Gap{After: n.log[len(n.log)-1].Position, Until: n.newest.Number + 1, FromCopies: verb != "gap"})
 	case "save":

@@ -20,7 +20,7 @@ type Past struct {
 	former []string
 	whole  bool
 	gaps   []view.Gap
-	// holding has only the chain's slots, and whether it is retired or gone.
+	// holding has only the chain's slots and era, and whether it is retired or gone.
 	holding view.Holding
 	// A position from before forked may name two entries (M5). One from before forgot may be in a gap that is no longer listed.
 	forked, forgot view.Number
@@ -29,8 +29,8 @@ type Past struct {
 // PastOf keeps no part of the map alive.
 func PastOf(a *view.Assignment) Past {
 	p := Past{view: a.View.Number, members: slices.Clone(a.View.Members), stays: slices.Clone(a.Stays), whole: a.Whole,
-		gaps: slices.Clone(a.Gaps), forked: a.Forked, forgot: view.ForgottenBefore(a.Gaps)}
-	p.holding = view.Holding{Retired: a.Retired, Gone: a.Gone}
+		gaps: slices.Clone(a.Gaps), forked: max(a.Forked, a.Era), forgot: view.ForgottenBefore(a.Gaps)}
+	p.holding = view.Holding{Retired: a.Retired, Gone: a.Gone, Era: a.Era}
 	if a.Slots != nil {
 		p.holding.Slots = new(*a.Slots)
 	}
@@ -86,6 +86,12 @@ func (p *Past) DoubtsBefore() view.Number { return max(p.forked, p.forgot) }
 
 // InDoubt reports whether a log is from before DoubtsBefore, so that only its contents can show whether it has diverged (C7).
 func (p *Past) InDoubt(tip view.Position) bool { return tip.Seq > 0 && tip.View < p.DoubtsBefore() }
+
+// MayHaveNamesakes reports whether the chain was made after a rebuild (M12).
+func (p *Past) MayHaveNamesakes() bool { return p.holding.Era != 0 }
+
+// IsNamesake reports whether a log is of an earlier chain with the same ID (M12). It is then in doubt too.
+func (p *Past) IsNamesake(tip view.Position) bool { return tip.Predates(p.holding.Era) }
 
 // Ambiguous reports whether a position may name two entries (M5).
 func (p *Past) Ambiguous(at view.Position) bool { return at.Seq > 0 && at.View < p.forked }

@@ -52,6 +52,9 @@ func (h *heard) knowsMove(s *State, id view.ChainID) string {
 	}
 	if int(id) < len(s.Chains) {
 		c := s.Chains[id]
+		if h.logEnd(id).Predates(c.Era) { // Its node sets it aside (M12).
+			return ""
+		}
 		if t.Epoch() <= c.Epoch && (len(c.View.Members) > 0 || !exceeds(t, c.Epoch, slotsIn(c.Holding, id, &s.Settings))) {
 			return ""
 		}

@@ -18,7 +18,7 @@ func (c *draft) issueFirstView() {
 	var offers []offer
 	for _, l := range c.Learners {
 		t := c.outsiderReport(c.byName[l.Node])
-		if t == nil {
+		if t == nil || t.Log == nil && c.Era != 0 { // A namesake tells of no log until it is empty (M12).
 			return
 		}
 		offers = append(offers, offer{node: c.byName[l.Node], incarnation: t.Incarnation, log: *cmp.Or(t.Log, &view.Position{})})

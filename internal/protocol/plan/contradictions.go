@@ -17,9 +17,15 @@ func startApart(a, b view.Range) bool {
 }
 
 // removeNamesakes takes out of the holders, and returns, those whose copy is of another chain with the same ID.
-// The chain that stays is the one that the map knows, if any copy is of that.
+// A chain's era tells them apart (M12). One that has none goes by its first slot, and the chain that stays is then
+// the one that the map knows, if any copy is of that.
 func removeNamesakes(last *view.MapSummary, seen *Observations, holders [][]string) map[view.ChainID][]string {
 	namesakes := map[view.ChainID][]string{}
+	for id := range view.ChainID(min(len(holders), len(last.Holdings))) {
+		isOwn := func(name string) bool { return !seen.nodes[name].logEnd(id).Predates(last.Holdings[id].Era) }
+		namesakes[id] = without(holders[id], isOwn)
+		holders[id] = without(holders[id], func(name string) bool { return !isOwn(name) })
+	}
 	for i, newest := range newestTenures(seen, holders) {
 		if newest == nil {
 			continue

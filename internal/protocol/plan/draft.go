@@ -223,7 +223,7 @@ func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
 	if keep != 0 && (len(c.heldBackBy) > 0 || c.wantsNotice) { // Two steps must not keep replacing each other's notices.
 		return
 	}
-	next := view.View{Chain: c.View.Chain, Number: c.View.Number + 1, LongestLease: c.settings.LongestLease(), Sizes: c.View.Sizes}
+	next := view.View{Chain: c.View.Chain, Number: max(c.View.Number, c.Era) + 1, LongestLease: c.settings.LongestLease(), Sizes: c.View.Sizes}
 	for _, m := range c.among(keep) {
 		next.Members = append(next.Members, m.Member)
 	}

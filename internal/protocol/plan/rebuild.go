@@ -133,7 +133,7 @@ func recoverLayout(settings *view.Settings, last view.MapSummary, seen *Observat
 	layout := newRelayout(&view.Settings{FirstChains: first}, last.Holdings, tenures)
 	layout.undoOvertakenMerges(rebuiltAt(last.Version), seen, holders)
 	if layout.catchUp() {
-		if err := cmp.Or(layout.checkNewerChains(rebuiltAt(last.Version), seen, holders), layout.checkHeirs(holders)); err != nil {
+		if err := cmp.Or(layout.checkEras(seen, holders), layout.checkNewerChains(rebuiltAt(last.Version), seen, holders), layout.checkHeirs(holders)); err != nil {
 			return nil, false, err
 		}
 	} else if len(layout.overtaken) == 0 {

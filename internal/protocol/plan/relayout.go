@@ -81,7 +81,7 @@ func (r *relayout) outdates(id view.ChainID, t *view.Tenure) bool {
 
 // holdingOf returns the managers' record as it was when the chain wrote this tenure.
 func (r *relayout) holdingOf(id view.ChainID, t *view.Tenure) view.Holding {
-	h := view.Holding{Slots: new(staying(t)), Epoch: t.Epoch(), Splits: r.holdings[id].Splits}
+	h := view.Holding{Slots: new(staying(t)), Epoch: t.Epoch(), Splits: r.holdings[id].Splits, Era: r.holdings[id].Era}
 	if inMove(t) {
 		h.Move = &t.Move
 	}
