@@ -41,7 +41,7 @@ It now passes 60,000 such histories, and CI runs 25,000.
 
 ## What is left
 
-- A rebuild cannot know how many chains it has missed. The next split [passes over 64 IDs or more](bugs/atlas_reused_id_dispossesses_sound_chain.md), which is a margin and no proof.
+- A rebuild cannot know how many chains it has missed. The next split [passes over 64 IDs or more](bugs/atlas_reused_id_dispossesses_sound_chain.md), which is a margin. [Eras](chain-eras.md) make a reused ID harmless.
   Refusing splits while a chain is lost was weighed, but a source that restarts from an old copy is not lost.
 - Two lines of managers may have ordered different moves with one epoch. Asking for consent was thought to be enough, but a tester's
   [two](bugs/atlas_split_on_spoilt_cluster_drops_rows.md) [histories](bugs/atlas_reused_id_dispossesses_sound_chain.md) then dropped rows that no other chain had.
