@@ -20,7 +20,7 @@ A rebuild already takes a number above every view that was issued before it, als
 Only chains that were made later began at 1 again. Now they begin at that number too, and the map records it as `Holding.Era`.
 
 So the token is in every position. No log, message or snapshot has a new field, and nothing is drawn at random. A node with no map, or with a damaged log,
-already reports where that log ends. A cluster that was never rebuilt has the era 0, as before, until its map's version passes a million.
+already reports where that log ends. A cluster that was never rebuilt has the era 0, as before.
 
 - **The replica** reports neither log nor tenure of a namesake. It sets all of it aside, and drops it. It asks no member first, since a lost chain has none, and C3 would wait for that node for ever.
 - **A damaged namesake** is in doubt (C7), so the mender sets it aside by the rule that it had.
@@ -32,12 +32,14 @@ already reports where that log ends. A cluster that was never rebuilt has the er
 - *Every log below the era is a namesake's.* The restore of a lost chain seeds its log in view 0, and would have been set aside. View 0 is of no era.
 - *A namesake lies below every gap.* The gap of that restore begins at view 0, so the namesake would have counted as diverged, and halted the chain.
 - *A dropped copy's tenure goes with it.* A node remembers the tenures that it started with, and reports them until it has opened a view. It now remembers where each log ended too.
+- *The map's version gives the era.* It passes a million with no rebuild too, and older chains' views would then lie below a new chain's era. Chain 0's view gives it.
 - *The passing over of IDs can go.* It stays. Format 10 needs it, and it does what no token can: a missed chain whose ID is still free gets its slots back
   in the next rebuild, whereas a namesake's keys only reach a text file. So this adds about 110 lines to the product, and deletes none.
 
 ## What is left
 
-- Chains that were made at format 10 have no era. For them, first slots and consent do as before.
+- Chains that were made at format 10 have no era. For them, first slots and consent do as before. Their low views also look like those of a missed chain,
+  so a rebuild may refuse needlessly if one of them has a move that no node's map has.
 - Two rebuilds from the same old disks take the same number. Their maps have then forked, so M4 halts the cluster, and M5 asks for consent, as for any chain with two lines of managers.
 - A namesake's keys are kept for the operator, and are not served again.
 - A chain that is older than the first rebuild can still lose slots to a missed move, with `--accept-loss` for it.

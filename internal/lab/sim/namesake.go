@@ -43,7 +43,13 @@ func (w *world) meetingANamesake() {
 	back.crash()
 	w.tracef("%v starts with an earlier chain %d", back, made.id)
 	back.disk.chains[made.id] = newStored(missed.entries, missed.trimmed, missed.applied)
+	if w.chance(0.3) {
+		back.disk.spoil(2)
+	}
 	back.start()
+	if w.chance(0.7) { // No member can then show it that its log is another.
+		w.cutBothWays([]*node{back}, w.nodes[:len(w.nodes)-1], w.leases(2))
+	}
 	if w.chance(0.5) { // The chain then looks for a new member.
 		w.manager.command(func() ([]plan.Change, error) { return plan.Drain(w.manager.state, record().View.Members[0].Node, true) })
 	}

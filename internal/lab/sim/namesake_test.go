@@ -11,7 +11,7 @@ var namesakeSeeds = flag.Uint64("namesakes", 4, "how many seeds TestNamesakes pl
 // These break M12.
 func init() {
 	edits = append(edits, []edit{
-		{"M12 a chain that is made after a rebuild has its era", "protocol/plan/ids.go", "made.Chain.Era = rebuiltAt(s.Version)", ""},
+		{"M12 a chain that is made after a rebuild has its era", "protocol/plan/ids.go", "made.Chain.Era = eraOf(s.Chains[0])", ""},
 		{"M12 set a namesake aside", "protocol/chain/namesake.go", "case r.allAsideAt != r.log.last():", "case false:"},
 	}...)
 }

@@ -17,11 +17,14 @@ import (
 // skippedIDs is twice as many chains as the managers make at a time.
 const skippedIDs = 2 * maxMoves
 
+// eraOf returns the number of the last rebuild that the chain's views come of, or 0.
+func eraOf(c *Chain) view.Number { return rebuiltAt(uint64(c.View.Number)) }
+
 // nextID returns the ID of the next chain to be made. One that was made since a rebuild counts its views from its era.
 // Successive rebuilds pass over different numbers, since one may have missed the very chain that followed the other.
 func nextID(s *State) int {
 	next := len(s.Chains)
-	if next == 0 || rebuiltAt(uint64(s.Chains[next-1].View.Number)) <= s.Chains[next-1].Era {
+	if next == 0 || eraOf(s.Chains[next-1]) <= s.Chains[next-1].Era {
 		return next
 	}
 	earlierRebuilds := int(s.Chains[next-1].View.Number-era) / (2 * era)
@@ -42,7 +45,7 @@ func newChains(s *State, splits []view.Share) (changes []Change) {
 	for i, split := range splits {
 		made := newChain(first+i, split)
 		if s.Settings.Format >= format.Eleven {
-			made.Chain.Era = rebuiltAt(s.Version)
+			made.Chain.Era = eraOf(s.Chains[0])
 		}
 		changes = append(changes, made)
 	}
@@ -92,10 +95,10 @@ func (r *relayout) checkEras(seen *Observations, holders [][]string) error {
 		}
 	}
 	for i, was := range r.remembered {
-		id, had := view.ChainID(i), r.slotsOf(view.ChainID(i), was)
 		if was.Era == 0 {
 			continue
 		}
+		id := view.ChainID(i)
 		var older, naming []string
 		for _, m := range missed {
 			if !m.end.Predates(was.Era) {
@@ -106,7 +109,7 @@ func (r *relayout) checkEras(seen *Observations, holders [][]string) error {
 				naming = append(naming, m.node)
 			}
 		}
-		if len(older) > 0 && !within(r.served(id).Intersect(had), r.slotsOf(id, r.holdings[id])) {
+		if len(older) > 0 && !within(r.served(id).Intersect(r.slotsOf(id, was)), r.slotsOf(id, r.holdings[id])) {
 			return errOlderMoves(id, losesSlots, union(older, nil))
 		}
 		if len(naming) > 0 {
