@@ -35,6 +35,7 @@ func keepOnlyChain(t *testing.T, node *cluster.Process, kept view.ChainID) {
 // M12. A rebuild misses 65 chains, and the next split takes the ID of the last.
 //
 //ci:long
+//ci:cores 4
 func TestADiskThatReturnsWithAReusedChainIDHarmsNoChain(t *testing.T) {
 	t.Parallel()
 	const reused, forgotten, current = view.ChainID(65), "forgotten-sword", "current-sword"
