@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
@@ -224,4 +225,19 @@ func TestAScrubMendsColdData(t *testing.T) {
 
 func carriedByOne(s *control.Status) bool {
 	return s.Writable() && !slices.ContainsFunc(s.Chains, func(c control.ChainStatus) bool { return len(c.Members) > 1 })
+}
+
+// A node reads each chain's tenure as it starts, before any replica could mend it.
+func TestANodeStartsOnADamagedTenure(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 2, Settings: view.Settings{Chains: 1, Replicas: 2}})
+	awaitWhole(t, c)
+	reshape(t, c, "settings --chains=2")
+	values := map[string]string{player(1): "sword"}
+	setAll(t, c, values)
+	node := c.Nodes()[0]
+	must(t, node.Interrupt())
+	spoil(t, node, ".sst", `"settled"`)
+	must(t, node.Start())
+	expectMended(t, c, values)
 }

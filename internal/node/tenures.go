@@ -37,7 +37,7 @@ func lastTenure(disk *store.Chain) (view.Tenure, bool) {
 	state := disk.Read()
 	defer state.Close()
 	t, found := kv.TenureOf(state)
-	return t, found && state.Err() == nil
+	return t, state.Err() == nil && found
 }
 
 // reportTenure tells of the tenure that was on the disk, unless the replica has applied as much. applied may be nil.
