@@ -36,6 +36,16 @@ already reports where that log ends. A cluster that was never rebuilt has the er
 - *The passing over of IDs can go.* It stays. Format 10 needs it, and it does what no token can: a missed chain whose ID is still free gets its slots back
   in the next rebuild, whereas a namesake's keys only reach a text file. So this adds about 110 lines to the product, and deletes none.
 
+## What a tester tried
+
+On real processes, under counters that were checked at every reply, no chain's own copy was taken for a namesake, and nothing was set aside:
+three rebuilds between splits and merges, kills of one node and of all, an archive and the restore of a lost chain with an era, a restore into a new cluster,
+and a rebuild and a split on `e1856781`, followed by a roll, the upgrade, more splits and a second rebuild.
+
+- A cursor of the earlier chain gets `BADCURSOR`. Without the era it was taken.
+- When the whole forgotten disk returns, it raises the alarm, and the rebuild refuses. Its advice works, and keeps the newer writes.
+- A damaged namesake [stopped its node](bugs/damaged_tenure_stopped_the_node.md), for a reason that is older than eras.
+
 ## What is left
 
 - Chains that were made at format 10 have no era. For them, first slots and consent do as before. Their low views also look like those of a missed chain,
@@ -43,3 +53,6 @@ already reports where that log ends. A cluster that was never rebuilt has the er
 - Two rebuilds from the same old disks take the same number. Their maps have then forked, so M4 halts the cluster, and M5 asks for consent, as for any chain with two lines of managers.
 - A namesake's keys are kept for the operator, and are not served again.
 - A chain that is older than the first rebuild can still lose slots to a missed move, with `--accept-loss` for it.
+- A returning node may have the map before its own report has raised the alarm, so the alarm may come too late to keep a namesake as it is.
+- A running namesake does not say where its log ends. If it has no room to be set aside, a rebuild takes it for a holder, and the chain waits until there is room.
+- Once a forgotten disk has met the newer chain, [no rebuild goes on from that disk](bugs/atlas_forgotten_disk_cannot_be_rebuilt_from.md).
