@@ -31,18 +31,22 @@ func TestATenantFollowsItsRedis(t *testing.T) {
 	} else if coins, err := dialAs(t, c, "t3").GetInt(ctx, "t3:wallet"); coins != 7 {
 		t.Errorf("the wallet has %d, %v", coins, err)
 	}
-	cmd := importAs("t2", "--follow", "--rewrite", "(.*)={t2:$1}")
-	out, err := cmd.StdoutPipe()
-	must(t, err)
-	cmd.Stderr = cmd.Stdout
-	must(t, cmd.Start())
-	defer cmd.Wait()
-	defer cmd.Process.Kill()
-	for lines, said := bufio.NewScanner(out), ""; !strings.Contains(said, "safe to switch"); said += lines.Text() + "\n" {
-		if strings.Contains(said, "NOPERM") || !lines.Scan() {
-			t.Fatal(said)
+	followUntil := func(user, rewrite, want string) {
+		cmd := importAs(user, "--follow", "--rewrite", rewrite)
+		out, err := cmd.StdoutPipe()
+		must(t, err)
+		cmd.Stderr = cmd.Stdout
+		must(t, cmd.Start())
+		defer cmd.Wait()
+		defer cmd.Process.Kill()
+		for lines, said := bufio.NewScanner(out), ""; !strings.Contains(said, want); said += lines.Text() + "\n" {
+			if strings.Contains(said, "NOPERM") || strings.Contains(said, "access denied") || strings.Contains(said, "safe to switch") || !lines.Scan() {
+				t.Fatal(said)
+			}
 		}
 	}
+	followUntil("t3", "(.*)=t3:$1", "each pattern that it may read must start with its hash tags' prefix")
+	followUntil("t2", "(.*)={t2:$1}", "safe to switch")
 	if coins, err := dialAs(t, c, "t2").GetInt(ctx, "{t2:wallet}"); coins != 7 {
 		t.Errorf("the wallet has %d, %v", coins, err)
 	}
