@@ -45,31 +45,37 @@ func (r *run) stockShelf() {
 	}
 }
 
-// shelfRead is a request, and how its reply must start.
+// shelfRead is a request, and how its reply must start and end.
 type shelfRead struct {
-	kind, want string
-	words      []string
+	kind, want, end string
+	words           []string
+}
+
+func (read shelfRead) isMetBy(reply string) bool {
+	return strings.HasPrefix(reply, read.want) && strings.HasSuffix(reply, read.end)
 }
 
 func (o *outage) shelfReads(c control.ChainStatus, inDoubt bool) (everywhere []shelfRead, streamed shelfRead) {
 	small, large := o.shelfOf(c.ID)
 	largeReply := string(command.AppendBulk(nil, large.value))
 	everywhere = []shelfRead{
-		{"small keys", string(command.AppendBulk(nil, small.value)), []string{"GET", small.name}},
-		{"large keys", largeReply, []string{"GET", large.name}},
+		{"small keys", string(command.AppendBulk(nil, small.value)), "", []string{"GET", small.name}},
+		{"large keys", largeReply, "", []string{"GET", large.name}},
 	}
 	// A page may show any key, so it has to wait for a write that a silent tail has left in doubt (R2).
 	if !inDoubt {
-		first := view.EvenSlots(c.ID, o.settings.Chains).First
-		scan := []string{"PICKET", "SCAN", strconv.FormatUint(command.CursorAt(first), 10)}
-		if o.failed.anyIn(c.Members) { // The chain cannot commit, so it cannot delete a rental that falls due, and no page may list one (E3).
-			scan = append(scan, "MATCH", small.value+"*")
+		scanFrom := func(slot view.Slot, options ...string) []string {
+			return append([]string{"PICKET", "SCAN", strconv.FormatUint(command.CursorAt(slot), 10)}, options...)
 		}
-		everywhere = append(everywhere,
-			shelfRead{"scans", "*2\r\n", scan},
-			shelfRead{"the feed", "*3\r\n", []string{"PICKET", "FEED", fmt.Sprint(c.ID), "NEWEST"}})
+		scan := shelfRead{"scans", "*2\r\n", "", scanFrom(view.EvenSlots(c.ID, o.settings.Chains).First)}
+		// A chain that cannot commit cannot delete a rental that falls due, and no page may list one (E3). It must still list a clean key.
+		if o.failed.anyIn(c.Members) || len(c.Members) < o.settings.MinReplicas {
+			scan.words = scanFrom(view.SlotOf([]byte(small.name)), "MATCH", small.name, "COUNT", "1000")
+			scan.end = "*1\r\n" + string(command.AppendBulk(nil, small.name))
+		}
+		everywhere = append(everywhere, scan, shelfRead{"the feed", "*3\r\n", "", []string{"PICKET", "FEED", fmt.Sprint(c.ID), "NEWEST"}})
 	}
-	return everywhere, shelfRead{"streamed replies", string(command.AppendArray(nil, shelfStream)) + strings.Repeat(largeReply, shelfStream),
+	return everywhere, shelfRead{"streamed replies", string(command.AppendArray(nil, shelfStream)) + strings.Repeat(largeReply, shelfStream), "",
 		append([]string{"MGET"}, slices.Repeat([]string{large.name}, shelfStream)...)}
 }
 
@@ -121,7 +127,7 @@ func (r *run) expectRead(l *line, read shelfRead) error {
 		switch took := history.Now().Sub(began); {
 		case err != nil:
 			return err
-		case !r.inTime(began, took, readsResume) || !strings.HasPrefix(reply, read.want) && !retryable(reply):
+		case !r.inTime(began, took, readsResume) || !read.isMetBy(reply) && !retryable(reply):
 			return fmt.Errorf("%.80q after %v", reply, took)
 		case !retryable(reply):
 			return nil
