@@ -32,6 +32,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [pair-leases](pair-leases.md): leases for each pair of nodes, resting replicas, and what an idle node costs
 - [commit-and-aside](commit-and-aside.md): the rules for a commit in four hops, and for a late member to step aside; not built
 - [notices](notices.md): witnesses that remember each removal, so that managers may forget; empty folders; `min-replicas`
+- [chain-eras](chain-eras.md): telling a chain from an earlier one with its ID, with no random token
 - [operator-moves-time](operator-moves-time.md): no jump of the clocks is believed by waiting, and no overdue key is shown
 - [useful-answers](useful-answers.md): a member that answers, and yet stops its chain
 - [copied-folders](copied-folders.md): telling a folder from its copy, against forks and lost writes

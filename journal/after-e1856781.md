@@ -10,16 +10,17 @@ Every change below then had a tester who had not written it. [changed-checks](ch
 | Libraries change connection unseen | [A refused `WATCH`, and one rule for `MOVED`](libraries.md) | phpredis overwrote wallets after a failed `EXEC`, in the release too. Two regressions of scans and stops. Mended |
 | `OLDEST` was another moment in each chain | [One consistent start](feed-start.md) | Nothing, in 47 new readers |
 | A wrong time became true by waiting | [Only the operator moves it](operator-moves-time.md) | Reads starved beside expiring fields. An upgrade amid a doubt deleted rentals. Mended |
-| Restores opened ahead of a fact | [All lost chains in one command](lost-chains-together.md), and [no backup amid a move](backups-amid-moves.md) | A list that called an undone half standing. Mended |
+| Restores opened ahead of a fact | [All lost chains in one command](lost-chains-together.md), and [no backup amid a move](backups-amid-moves.md) | In 15 of 40 runs, a list that called an undone half standing. A backup that never ended. Mended |
 | Silence counted as consent | [Notices at the witnesses](notices.md) | Format 10 had become less safe than the release. Mended, but for a roll with the managers first |
+| A rebuild could give a chain's ID out twice | [Views that count from the rebuild](chain-eras.md) | A forgotten disk that can no longer be rebuilt from. **Open** |
 | A limit at a transfer's home | [It counts pending goods](limits-at-home.md) | It is slow beside a long outbox. **Open** |
 
 So fixes again caused about half of the finds.
 
 ## The code did not shrink
 
-The product has 112,700 lines of Go, against 112,569 before these changes and 110,646 in the release (counted without tests, the lab or generated code).
-`importer` and `backup` were to lose 2,200 of their 15,400. With the node's side they have about 15,650: the import lost 800, and restores and exports grew.
+The product has 112,775 lines of Go, against 112,569 before these changes and 110,646 in the release (counted without tests, the lab or generated code).
+`importer` and `backup` were to lose 2,200 of their 15,400. With the node's side they have 15,628: the import lost 800, and restores and exports grew.
 The design that would delete most, [evidence in the slot](lost-chains-together.md#evidence-in-the-slot-not-built), is not built. Blind spots and `trust-ids` stay.
 
 ## What users pay
@@ -38,7 +39,7 @@ Each change had passed its own tests. These came where two met.
 |---|---|---|
 | The moment drill: scans were refused in an outage | A page may no longer list an overdue key, and may not leave it out either, since a renewal may yet commit | The claim was outdated. On chains that cannot commit, the drill scans for its clean keys |
 | A tenant's import was refused | It asked the feed which cluster it had reached, and such tenants had lost the feed | It takes the ID from its connection |
-| A data race, in 2 of about 11 runs of `TestChaos` | A notice came while a starting node loaded its history with no lock | The lock. The drill now prints a race's stacks, which had gone with its folder |
+| A data race, in two runs of `TestChaos` | A notice came while a starting node loaded its history with no lock | The lock. The drill now prints a race's stacks, which had gone with its folder |
 | One mutant of C8 went uncaught | Random faults no longer reach its case | A story stages it |
 
 **Not explained:** one run of `TestChaos`, with the race detector on six cores at a load of about 200, took 57 s to resume writes after its first storm. No answer was wrong.

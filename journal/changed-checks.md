@@ -394,7 +394,7 @@ A row that says "mine" or "no second reader" is that reader's own change.
 | known `relic_sale_refused_after_two_losses` | `TestASaleStaysDoneThoughItsRestoredSellerLacksTheGoods`, with and without `--partial` | As strict. The script's two commands are now refused, which `TestNoChainIsRestoredAheadOfOneThatMayComeBack` holds |
 | known `rust_backup_in_merge_has_erased` | `TestNoBackupBeginsAmidAStalledMerge` | As strict for a plain backup. Nothing tried `--partial`, which leaked: now refused, and in the split's test below |
 | known `thorn_started_over_feed_deletes_live_keys` | `TestTheFeedOfARestoreThatStartedOverHasNothingOfTheFirstRun` | Same cause, simpler staging. The script, with `--partial` on its first run, holds |
-| Outside: `backup_many_transfers_block_restore` | Outdated: it names one of several lost chains | Agreed. `TestALostChainsLaterTransfersTakeManyChunks` is unchanged. |
+| Outside: `backup_many_transfers_block_restore` | Outdated: it names one of several lost chains | Agreed. `TestALostChainsLaterTransfersTakeManyChunks` is unchanged. A copy that names every lost chain holds, with all 140,000 transfers listed |
 | Outside: `backup_two_interrupted_chains_wait_on_each_other` | Outdated. `TestTwoInterruptedChainsBothCarryOn` | As strict: both are sealed, and carry on with no `--partial`. Real kills before and between the openings held too |
 | `command/fastids_test.go` | Deleted. `TestAFastIDPaysOnceThoughTheFeedThatHadItHasRunOut`, `TestABlindSpotRefusesOnly...` | Stricter: a fast ID, other steps and another payee are all refused |
 | `TestASnapshotWithReleasedRowsIsNotCarriedOn` | Deleted with its code | Sound by reading: a backup now waits for the move's end, and that step makes `carryOn` take a new snapshot. No test of its own |
