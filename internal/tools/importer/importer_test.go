@@ -87,6 +87,7 @@ func (s *sides) startRedis(port string, flags ...string) *redis.Client {
 }
 
 func (s *sides) await(done func() bool) {
+	s.Helper()
 	for ctx := clustertest.Context(s); !done(); time.Sleep(time.Millisecond) {
 		must(s, ctx.Err())
 	}

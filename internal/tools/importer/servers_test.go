@@ -79,6 +79,14 @@ func (s *sides) awaitCluster(nodes ...*redis.Client) {
 	}
 }
 
+// clusterMessages returns how many a master has sent or received on the cluster's bus.
+func (s *sides) clusterMessages(r *redis.Client, way string) (count int) {
+	_, figure, _ := strings.Cut(r.ClusterInfo(s.Context()).Val(), "cluster_stats_messages_"+way+":")
+	_, err := fmt.Sscan(figure, &count)
+	must(s, err)
+	return count
+}
+
 func (s *sides) setSlot(tag, how string, node *redis.Client) string {
 	return fmt.Sprintln("CLUSTER SETSLOT", s.redis.ClusterKeySlot(s.Context(), tag).Val(), how, node.Do(s.Context(), "CLUSTER", "MYID").Val())
 }

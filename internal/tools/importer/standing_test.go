@@ -45,11 +45,11 @@ var (
 		"a dropped slot": func(s *sides, other *redis.Client) {
 			s.run(other, s.setSlot("ann", "NODE", other))
 			s.await(func() bool { return s.redis.DBSize(s.Context()).Val() == 0 })
-			s.await(func() bool { // A message that was under way may take the slot again.
-				s.run(other, s.setSlot("ann", "NODE", s.redis))
-				s.run(s.redis, s.setSlot("ann", "NODE", s.redis))
-				return s.redis.Exists(s.Context(), "{ann}a").Err() == nil
-			})
+			s.run(other, s.setSlot("ann", "NODE", s.redis))
+			// A claim that is still under way would take the slot again, and each master would name the other for good.
+			sent := s.clusterMessages(other, "sent")
+			s.await(func() bool { return s.clusterMessages(s.redis, "received") >= sent })
+			s.run(s.redis, s.setSlot("ann", "NODE", s.redis))
 		},
 		"a move that is called off": (*sides).abandonMove,
 		"a hidden move": func(s *sides, other *redis.Client) {
