@@ -31,7 +31,18 @@ The design that would delete most, [evidence in the slot](lost-chains-together.m
   A member that [steps aside](commit-and-aside.md) still runs, so it would need a notice too, unless its own hand-back is recorded in place of one. That has to be settled first.
 - A chain that cannot commit refuses scans that would list an overdue key. A new reader of the feed waits for every chain. An export of a busy cluster has lines that an import refuses.
 
-## What the whole run found
+## The main job costs the same
+
+`PLAYERS=300000 WARMUP=3s FOR=10s bench/measure many-players`, in turn on an otherwise idle machine of 32 cores. Every ledger was correct.
+
+| | Operations per CPU second | Read p99, ms | Write p99, ms | Waits for the host, s |
+|---|---|---|---|---|
+| `e1856781` | 72,211; 79,515; 77,137 | 4.5; 4.3; 4.0 | 114; 86; 43 | 4.6; 4.3; 0.7 |
+| `6dcd8073` | 71,696; 74,718; 78,328 | 4.3; 4.3; 3.5 | 38; 42; 19 | 4.3; 1.0; 0.7 |
+
+The median is 3% lower, and within the release's range. Five of the six runs missed the writes' limit, beside slow bare syncs.
+
+## What the whole runs found
 
 Each change had passed its own tests. These came where two met.
 
@@ -40,6 +51,7 @@ Each change had passed its own tests. These came where two met.
 | The moment drill: scans were refused in an outage | A page may no longer list an overdue key, and may not leave it out either, since a renewal may yet commit | The claim was outdated. On chains that cannot commit, the drill scans for its clean keys |
 | A tenant's import was refused | It asked the feed which cluster it had reached, and such tenants had lost the feed | It takes the ID from its connection |
 | A data race, in two runs of `TestChaos` | A notice came while a starting node loaded its history with no lock | The lock. The drill now prints a race's stacks, which had gone with its folder |
+| In the next run, a test of the import timed out | Its staging could leave Redis's two masters naming each other, as trials on Redis alone showed. That this run met it is inferred | The staging waits for Redis's messages |
 | One mutant of C8 went uncaught | Random faults no longer reach its case | A story stages it |
 
 **Not explained:** one run of `TestChaos`, with the race detector on six cores at a load of about 200, took 57 s to resume writes after its first storm. No answer was wrong.

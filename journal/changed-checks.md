@@ -457,6 +457,8 @@ A row that says "mine" or "no second reader" is that reader's own change.
 
 | Check | Change | Second reader |
 |---|---|---|
-| `TestTransactionsAgainstRedis` | Expects `OK` for one `DISCARD` after an `EXEC` | It follows a documented difference. The seed and the requests are the same |
-| The mutant "C8 count members that were removed later" | No longer caught in about 8,000 seeds, since takeovers need most witnesses. A story now stages its case | None. It only adds a check: all 375 of its seeds pass, and 257 fail with the mutant |
+| `TestTransactionsAgainstRedis` | Expects `OK` for one `DISCARD` after an `EXEC` | As strict: the same seed and requests, and a second `DISCARD` is still compared with Redis |
+| The mutant "C8 count members that were removed later" | No longer caught in about 8,000 seeds, since takeovers need most witnesses. A story now stages its case | It only adds a check. All 375 of its seeds pass, and 257 fail with the mutant |
+| The import's mishap "a dropped slot" | Waits for Redis's claims to arrive before it hands the slot back. On Redis alone, the old staging left two masters naming each other in 15 of 767 trials, and the new in 0 of 766 | As strict, with a check that the slot is served again, which was added |
+| The moment's scan must list the shelf's key; `node-disk`, the stall's excuse and `TestFollowersRestartAfterThreeNodesDie`, as tightened | See above | Each is stricter than before that. The last no longer restarts followers while shrunken chains take writes |
 | `TestATestBooksCoresByItsUse` | A light test books two cores, not one and a half | None. Tests share less |

@@ -234,7 +234,7 @@ would not ensure. **The whole was not measured.**
 ### The first whole run
 
 It had 26 cores, beside other work on the remaining six, and took 48 minutes (measured). Stale hints made the search for mutants take 22 of them.
-It found three faults that no author had seen, each where two changes met: [after-e1856781](after-e1856781.md#what-the-whole-run-found).
+It found three faults that no author had seen, each where two changes met: [after-e1856781](after-e1856781.md#what-the-whole-runs-found).
 
 With that run's times the model gives 32:16 on 32 cores: tests end at 18:03, and the drills' three lanes take 10:43. It would let light tests book a core and a half.
 We kept two, and no sharing for a long test of `test/`, which is how the run had gone. That costs 1:06 (modelled). A test's bursts are far above its mean, and one failed job costs more than a minute.

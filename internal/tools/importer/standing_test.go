@@ -50,6 +50,7 @@ var (
 			sent := s.clusterMessages(other, "sent")
 			s.await(func() bool { return s.clusterMessages(s.redis, "received") >= sent })
 			s.run(s.redis, s.setSlot("ann", "NODE", s.redis))
+			must(s, s.redis.Exists(s.Context(), "{ann}a").Err())
 		},
 		"a move that is called off": (*sides).abandonMove,
 		"a hidden move": func(s *sides, other *redis.Client) {
