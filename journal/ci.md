@@ -238,4 +238,5 @@ It found three faults that no author had seen, each where two changes met: [afte
 
 With that run's times the model gives 32:16 on 32 cores: tests end at 18:03, and the drills' three lanes take 10:43. It would let light tests book a core and a half.
 We kept two, and no sharing for a long test of `test/`, which is how the run had gone. That costs 1:06 (modelled). A test's bursts are far above its mean, and one failed job costs more than a minute.
+The next whole run took 35:54 on 32 cores (measured), of which `overload` took three minutes while the host had four of its cores.
 **Twenty-five minutes are not reached.** The stages alone forbid it: the drills cannot share the disk with the tests, and take 14 minutes after them.
