@@ -1,6 +1,6 @@
 # One design for the commit, and for stepping aside
 
-**Nothing here is built or simulated.** It is reasoned from the measurements below, and written down first so that the parts are built to one set of rules.
+This was reasoned from the measurements below, and written down before any code, so that the parts were built to one set of rules. Each part's own entry says what became of it.
 
 ## The problem
 
@@ -18,9 +18,10 @@
 | The same, but a tail that has marked holds its answers | 3 | For one hop | Safe, but one frozen member then blocks dirty reads, and the tail no longer commits |
 | Each marks at its own sync, and tells the tail | 3 | Until the slowest disk has synced | With 30 ms stalls the prototype's reads then waited 33 ms, unless they asked |
 | The tail gathers the syncs, and then asks for marks | 5 | For one round trip | Two hops more than needed |
-| **All hear of the syncs, and then each marks and tells the tail** | 4, or 3 | For one round trip | Chosen |
+| All hear of the syncs, and then each marks and tells the tail | 4 | For one round trip | The first choice. But a round brings a chain about one entry, so hints would be 20 records beside the 12 that do the work |
+| **Each marks on the next common round after its sync, and tells the tail** | 3 | For one round trip, unless a disk misses the round | Chosen. Reads then ask the tail, as now |
 
-The last three differ only in *when* a member marks. Safety needs only that it has synced first. So there is one rule, and the timing is a policy that may change from entry to entry.
+The last four differ only in *when* a member marks. Safety needs only that it has synced first. So there is one rule, and the timing is a policy that may change from entry to entry.
 
 ## The rules of the commit
 
@@ -35,11 +36,11 @@ whom it feeds, whose marks it gathers, and who gets its own. In a line those are
 | W4 | As it is. Only the tail says what has committed | Commit on five marks at another member |
 | R1 to R3, R6 | As they are. Nothing commits without the reader's own mark | |
 | R4, R5 | A truncation lowers the member's mark, takes the lost entries out of the dirty set, and starts waiting reads over | Keep the mark, so that the new entries are never made dirty |
-| New: hints | Each member tells all what it has synced. **No safety rests on that.** The simulator loses, delays and forges hints | |
 
-**When to mark (policy).** A quiet node marks as soon as it has synced, so a lone write takes three hops. A node that is busy with reads waits until the hints say that all have synced,
-or for one round more than usual, and then marks just after a turn's reads. The tail takes marks between its beats, and answers at once. With links under half a beat, the commit is back before the next turn's reads.
-Otherwise a read that finds a dirty key asks the tail, as now. Common beats make the five marks fall together, and nothing else.
+**When to mark (policy).** A replica marks as soon as it is told of its sync, so the policy is only *when its node tells it*, and the protocol knows nothing of beats.
+A quiet node tells at once, so a lone write takes three hops. A node that is busy with reads tells on the next common round, just after a turn's reads. The tail takes marks between its beats, and sends
+the commit at once, and a member takes that between its beats too. With links under half a beat, the commit is back before the next turn's reads. Otherwise a read that finds a dirty key asks the tail, as now.
+Common beats make the five marks fall together, and nothing else.
 
 **To check before building:** whatever in C3, C5 and D4 takes one member's log for a prefix of its predecessor's. Logs of one view are still prefixes of its head's, and a member that lacks an entry still proves that it had not committed there.
 
@@ -51,7 +52,7 @@ A trial of 200 lines took an 800 ms stall's slowest write from 815 ms to 83, and
 
 | Rule | Says | Its mutants |
 |---|---|---|
-| A1: Late beside its mates | The hints are the measure. A member is *late* for the time since most of its mates had an entry that it has not yet marked. Any member can see that, so a sick tail is seen too, and disks that are slow together make nobody late. A head that is slow to send is seen by the echo of each frame. The threshold exceeds the measured time of a change of view | Judge by a fixed time |
+| A1: Late beside its mates | The measure is an *echo* between nodes, whatever the shape. It takes the path of an entry: the link, the receiver's turn, a sync of its log, and the link back. So it covers disks, CPU, pauses and loss alike, as head, middle or tail. A node is *late* for the time since most of its peers answered an echo that it has not, less any distance between regions. Disks that are slow together make nobody late, and an asker that is itself slow finds all alike. No safety rests on echoes, and an idle cluster pays next to nothing for them | Judge by a fixed time |
 | A2: A node, not a chain | Nodes report who is late. The manager acts on a node's own word, or on that of two others that are not late themselves, and in one batch for all its chains | Believe one accuser |
 | A3: Ask first | Only a view takes a member out (V1), and it hands its promises back only as it adopts that view (L3). Nothing on that path waits for its disk or its owner. A frozen member cannot hand back, and so still costs a lease | Hand back before the view |
 | A4: The floor | The view keeps three proven members, or `min-replicas`, in two zones, so V7 needs no bar. If a late member would have to stay, nobody leaves. A cell has two nodes aside at most, and a region keeps its last member. A death below the floor takes any learner back | Go below three |
@@ -60,6 +61,10 @@ A trial of 200 lines took an 800 ms stall's slowest write from 815 ms to 83, and
 | A7: Return | A learner returns once its syncs have been quick for its term, which starts at 1 s and doubles. The manager keeps the strikes. An idle learner probes its disk. A node that stays aside for `node-wait` is replaced. Clients go on using it | Return at once |
 | A8: No wave | In a star only the head and the tail have a place, so a newcomer may join before the tail, and nothing is evened out for a minute | Let a newcomer be the head |
 | A9: Proof of an exit | A parent that has waited for the node's exit hands back its promises, and names the process by its random number (L9). A refused connection, a reset or a stopped process is no proof. A `kill -9` of the parent must end the child, and then something else must give the proof | Take a refusal for proof |
+
+**Notices (M11) stay whole.** A member that steps aside still runs, so its view needs a notice: one more commit, and a sync at the witnesses. A view that opened only on a hand-back would need none, but it is a second way to open a view,
+and a frozen member would then stop its chains until a third. So the notice is made the waiting time. It is posted at the first report, and the view follows only if the node is still late once it is stored. A false alarm then costs no view.
+A witness that is itself late is never needed, since most witnesses are enough.
 
 A1 replaces the thresholds for disks, pauses and lossy links, and most of quarantine. Silence (M2) stays, since it needs no entry in flight.
 
