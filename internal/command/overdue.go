@@ -175,6 +175,10 @@ func (t *transfer) sights(x *execution, yield func(sight) bool) (more bool) {
 }
 
 func (c call) sights(yield func(sight) bool) (more bool) {
+	// A read of a tag checks each key as it lists it. To look at the one that it names now would fix that at an earlier instant.
+	if c.wholeTag && !c.write {
+		return true
+	}
 	for _, key := range c.keys {
 		s := sight{key: key}
 		if c.byField {
