@@ -2,7 +2,7 @@
 
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build release compare generate test test-long known lint tools bin/ci clean
+.PHONY: build release compare limit generate test test-long known lint tools bin/ci clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -40,6 +40,10 @@ generate:
 compare: build
 	go -C compare build -o ../bin/etcd go.etcd.io/etcd/server/v3
 	go -C compare run . $(ARGS)
+
+# The yardstick of the main job; see bench/limit/run.py.
+limit:
+	go -C bench/limit build -o ../../bin/limit
 
 # Each line names a Debian package, after a command that fails without it.
 MISSING = $(strip \

@@ -111,6 +111,7 @@ func (p *plan) addLints() {
 	}
 	p.add(job{name: "lint/staticcheck", cores: 4, needs: needs, env: compiling,
 		argv: shell(`tool=$(go tool -n staticcheck); GOFLAGS="$(go env GOFLAGS) ` + strings.Join(checked, " ") + `" "$tool" ./...`)})
+	p.add(job{name: "lint/limit", cores: 1, needs: needs, env: []string{"GOOS=linux", "GOARCH=amd64"}, argv: words("go -C bench/limit vet ./...")})
 	compare := p.add(job{name: "lint/compare", cores: 4, needs: needs, env: compiling, argv: words("go -C compare vet", checked, "./...")})
 	p.add(job{name: "test/compare", cores: 4, needs: []*job{compare}, env: compiling, tests: []string{},
 		argv: words("go -C compare test -v -count=1 -vet=off", checked, "./...")})
