@@ -130,7 +130,7 @@ func (n *node) gossip() {
 			for _, v := range views {
 				r := n.replica(v.Chain)
 				r.reachIf(v.Number > r.logic.View().Number && !v.Names(other.info.Name), ViewFromOutside)
-				r.logic.Hear(n.time(), v)
+				r.logic.Hear(n.time(), n.shapedView(v))
 				r.inspect()
 			}
 		}

@@ -34,6 +34,7 @@ const (
 	SnapshotInstalled
 	CopyDropped
 	LogCut
+	ProvenLogCut
 	Recovered
 	RecoveredAcrossViews
 	RecoveredWithoutLost
@@ -123,6 +124,7 @@ var stateNames = [states]string{
 	SnapshotInstalled:        "a snapshot was installed",
 	CopyDropped:              "a former member dropped its copy (C4)",
 	LogCut:                   "a log was cut back (V4)",
+	ProvenLogCut:             "... by a proven member, which held more than its new head",
 	Recovered:                "a chain restarted from the best log (C3)",
 	RecoveredAcrossViews:     "... and waited for members of more than one view",
 	RecoveredWithoutLost:     "... without a node that was declared lost",

@@ -195,6 +195,6 @@ func (m *mender) carryOut(v lineage.Verdict) {
 
 func (n *node) startMended(id view.ChainID) {
 	r := n.startReplica(id)
-	r.logic.Assign(n.time(), n.withGapsAged(n.latest.Chain(id)))
+	r.logic.Assign(n.time(), n.shaped(n.withGapsAged(n.latest.Chain(id))))
 	r.inspect()
 }

@@ -214,7 +214,7 @@ func (n *node) onMap(m *view.Map, state *plan.State) {
 		}
 		if r != nil {
 			r.logic.Configure(m.Settings)
-			r.logic.Assign(n.time(), n.withGapsAged(a))
+			r.logic.Assign(n.time(), n.shaped(n.withGapsAged(a)))
 			r.inspect()
 		}
 	}

@@ -166,9 +166,7 @@ func (o *oracle) leavesOut(r *replica) bool { return o.current.Index(r.info.Name
 func (o *oracle) checkAppend(r *replica, entries []kv.Entry) {
 	v, place := r.logic.View(), r.place()
 	if int(entries[0].Seq) <= len(r.log) {
-		if o.reach(LogCut); r.logic.Proven() {
-			o.fail(ProvenKeeps, "%v cuts its log at %d", r, entries[0].Seq)
-		}
+		o.checkCut(r, entries[0])
 	}
 	if r.stale && place != 0 {
 		o.fail(NewestView, "%v logs %v from an older view than its own, %d", r, entries[0].Position, v.Number)
@@ -181,6 +179,16 @@ func (o *oracle) checkAppend(r *replica, entries []kv.Entry) {
 	}
 	if place == 0 && v.Number > o.writing.Number {
 		o.writing = v
+	}
+}
+
+// checkCut is V4 for a replica that logs an entry in the place of another.
+func (o *oracle) checkCut(r *replica, replacement kv.Entry) {
+	o.reach(LogCut)
+	o.reachIf(r.logic.Proven(), ProvenLogCut)
+	lost := r.log[replacement.Seq-1].Position
+	if lost == replacement.Position || r.logic.Proven() && o.committed(lost) {
+		o.fail(ProvenKeeps, "%v cuts its log at %v, for %v", r, lost, replacement.Position)
 	}
 }
 

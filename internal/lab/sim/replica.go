@@ -108,7 +108,7 @@ func (r *replica) receive(from string, m *chain.Message) {
 
 func describe(m *chain.Message) string {
 	kinds := []string{"", "News", "Ask", "Grant", "HandBack", "Append", "Want", "Commit", "Question", "Answer", "AskMajority", "Majority", "Fetch", "Feed",
-		"PairAsk", "PairGrant", "Withdraw"}
+		"PairAsk", "PairGrant", "Withdraw", "Mark"}
 	return fmt.Sprintf("%s view=%d id=%d entries=%d last=%v matched=%v mark=%d commit=%d promised=%t too-far=%t",
 		kinds[m.Kind], m.View, m.ID, len(m.Entries), m.Last, m.Matched, m.Mark, m.Commit, m.Promised, m.TooFar)
 }

@@ -96,7 +96,7 @@ type Report struct {
 	// Slow lists the members, perhaps this one too, that answer but hold up the
 	// chain: a slow disk, or late answers.
 	Slow []string `json:"slow,omitempty"`
-	// Stranded names this member's successor if that lacks entries which this one
+	// Stranded names a member that this one feeds, if that lacks entries which this one
 	// no longer keeps. The view then cannot open (V4).
 	Stranded string `json:"stranded,omitempty"`
 	// Writable says that this replica is the head and would take a write now.

@@ -50,6 +50,9 @@ type View struct {
 	Chain   ChainID  `json:"chain"`
 	Number  Number   `json:"number"`
 	Members []Member `json:"members"` // head first
+	// Star says that the head sends its entries to every member, and each sends its mark to the tail. Otherwise the
+	// view is a line, in which both go from each member to the next (W2, W3). It is set only from format.Eleven on.
+	Star bool `json:"star,omitempty"`
 	// Provisional marks a new chain's first views, which serve no client (V6).
 	Provisional bool `json:"provisional,omitempty"`
 	// Arbiters keep the view readable while a few of its members are silent (L5).

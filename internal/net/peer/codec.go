@@ -55,7 +55,7 @@ func encodeView(v *view.View) *peerpb.View {
 	if v == nil {
 		return nil
 	}
-	wire := &peerpb.View{Provisional: v.Provisional, Witnesses: v.Arbiters.Witnesses, Managers: v.Arbiters.Managers, LongestLease: int64(v.LongestLease),
+	wire := &peerpb.View{Star: v.Star, Provisional: v.Provisional, Witnesses: v.Arbiters.Witnesses, Managers: v.Arbiters.Managers, LongestLease: int64(v.LongestLease),
 		Replicas: uint32(v.Sizes.Replicas), MinReplicas: uint32(v.Sizes.MinReplicas), WitnessesAlone: uint32(v.Arbiters.Alone),
 		RestartEpoch: uint64(v.Restart.Epoch), SureFirst: uint32(v.Restart.Sure.First), SureLast: uint32(v.Restart.Sure.Last)}
 	for _, m := range v.Members {
@@ -119,7 +119,7 @@ func decodeView(wire *peerpb.View, id view.ChainID, number view.Number) (*view.V
 	if len(wire.Members) == 0 || len(wire.Members) > maxMembers {
 		return nil, errMalformed
 	}
-	v := &view.View{Chain: id, Number: number, Provisional: wire.Provisional, LongestLease: time.Duration(wire.LongestLease)}
+	v := &view.View{Chain: id, Number: number, Star: wire.Star, Provisional: wire.Provisional, LongestLease: time.Duration(wire.LongestLease)}
 	v.Restart = view.Restart{Epoch: view.Epoch(wire.RestartEpoch), Sure: view.Range{First: view.Slot(wire.SureFirst), Last: view.Slot(wire.SureLast)}}
 	v.Sizes = view.Sizes{Replicas: int(wire.Replicas), MinReplicas: int(wire.MinReplicas)}
 	v.Arbiters = view.Arbiters{Witnesses: slices.Clone(wire.Witnesses), Managers: slices.Clone(wire.Managers), Alone: int(wire.WitnessesAlone)}

@@ -21,7 +21,7 @@ func fullMessage(valueBytes int) chain.Message {
 	effects.Add(kv.Op{Kind: kv.Put, Key: []byte("dkey"), Value: make([]byte, valueBytes)})
 	return chain.Message{
 		Kind: chain.Feed, Chain: 399, From: 1 << 52, To: 2, View: 7,
-		NewView: &view.View{Chain: 399, Number: 7, Members: []view.Member{{Node: "n1", Incarnation: 2, Since: 3}}, Provisional: true, LongestLease: 78, Sizes: view.Sizes{Replicas: 5, MinReplicas: 2},
+		NewView: &view.View{Chain: 399, Number: 7, Members: []view.Member{{Node: "n1", Incarnation: 2, Since: 3}}, Star: true, Provisional: true, LongestLease: 78, Sizes: view.Sizes{Replicas: 5, MinReplicas: 2},
 			Arbiters: view.Arbiters{Witnesses: []string{"n1", "n2"}, Managers: []string{"m1"}, Alone: 2}},
 		ID: 4, Lease: 77, Asked: 5, Reads: 77, Still: 78, TimeOfDay: 1 << 60, TrustedTime: 1 << 59, DoubtFor: 79, Term: 80, Mark: 6, Commit: 8, MaxBytes: 9, Promised: true, SlowDisk: true, NearlyFull: true, Exhausted: true, Cold: true, TooFar: true,
 		Last: view.Position{View: 7, Seq: 11}, Matched: view.Position{View: 6, Seq: 9},

@@ -131,7 +131,7 @@ func (m *Mesh) Hold(on bool) {
 // mayWait reports whether a message is part of the steady flow of writes. Reads, leases and
 // changes of view wait for the other messages, so those are never held back.
 func mayWait(m *chain.Message) bool {
-	return (m.Kind == chain.Append || m.Kind == chain.Commit) && !m.Opening
+	return (m.Kind == chain.Append || m.Kind == chain.Mark || m.Kind == chain.Commit) && !m.Opening
 }
 
 // linkSet is a list of links to flush.

@@ -58,8 +58,8 @@ func (r *Replica) Foresee(p Prospect) (entries []kv.Entry, applied bool) {
 	switch {
 	case p.Commit > l.applying:
 		after, upTo, applied = l.applying, min(p.Commit, synced), true
-	case !r.isHead():
-		upTo, applied = min(max(r.upstreamMark, p.Mark), synced), r.isTail()
+	case r.isMember() && len(r.sources()) > 0:
+		upTo, applied = min(max(r.gathered, p.Mark), synced), r.isTail()
 	}
 	if upTo <= after {
 		return nil, false

@@ -18,7 +18,7 @@ import (
 // entry that touches the key may have committed and is not yet applied. CRAQ
 // calls a key dirty from when such an entry arrives. But no entry commits before
 // this member has passed the durable mark for it (W3), so the key is dirty only
-// from then on, and reads do not wait for the disks of the members upstream.
+// from then on, and reads do not wait for this member's disk.
 //
 // A hot key is dirty all the time, but its reads need not all wait. One answer from
 // the tail serves every read that had arrived before the question was sent (R3), so
@@ -32,7 +32,7 @@ type Gate struct {
 	leaseEnds  atomic.Int64
 	paired     atomic.Pointer[pairedLease] // may outlast leaseEnds
 	applied    atomic.Uint64
-	passed     atomic.Uint64 // the highest mark passed in any view of this generation
+	passed     atomic.Uint64 // the highest mark passed in any view of this generation, less what has been truncated
 	// currentAsOf is a time such that all that commits before it is applied here. In a standstill it is in the future.
 	currentAsOf atomic.Int64
 
@@ -185,6 +185,20 @@ func (g *Gate) touchKeys(e kv.Entry) {
 	for _, hash := range hashes {
 		g.touch(hash, e.Seq)
 	}
+}
+
+// takeBack follows a truncation of the log. A place has only the newest entry that touches its key, and an earlier one
+// may have too. So a key that a lost entry touched stays dirty until the last entry that is kept has been applied.
+func (g *Gate) takeBack(keep view.Seq) {
+	if g.passed.Load() <= uint64(keep) {
+		return
+	}
+	for i := range g.touched {
+		if t := g.touched[i].Load(); t>>tagBits > uint64(keep) {
+			g.touched[i].Store(uint64(keep)<<tagBits | t&tagMask)
+		}
+	}
+	g.passed.Store(uint64(keep))
 }
 
 func (g *Gate) open() {

@@ -30,6 +30,7 @@ type world struct {
 	noMajority   bool
 	forked, era  view.Number
 	unstored     bool
+	star         bool
 	arbiters     view.Arbiters
 	incarnations view.Incarnation
 	learners     chain.Learners // as if all were on one node
@@ -145,7 +146,7 @@ func (n *node) later(what string, do func()) {
 	n.pending = append(n.pending, step{hold{n.name, n.name, what}, n, do})
 }
 
-var kinds = strings.Fields("- news ask grant hand-back append want commit question answer ask-majority majority fetch feed")
+var kinds = strings.Fields("- news ask grant hand-back append want commit question answer ask-majority majority fetch feed - - - mark")
 
 func (n *node) Send(to string, m chain.Message) {
 	sent, receiver := m, n.world.node(to)

@@ -57,6 +57,7 @@ func (r *Replica) checkOpenGate() {
 	l := &r.log
 	r.assert(r.Proven() && !r.sealedWhole() && !r.halted, "only a proven member that is neither halted nor being restored admits reads (R1)")
 	r.assert(r.gate.applied.Load() == uint64(l.applied.Seq), "the gate knows what is applied")
+	r.assert(r.gate.newest(nil) <= l.last().Seq, "no key is dirty for an entry that has been truncated (R5)")
 	for _, e := range l.between(l.applied.Seq, max(l.applied.Seq, r.mark)) {
 		dirty := r.gate.newest(nil) >= e.Seq
 		left := maxOpsInside

@@ -181,13 +181,21 @@ func (r *Replica) accept(entries []kv.Entry) bool {
 	}
 	if len(entries) > 0 {
 		if keep := entries[0].Seq - 1; keep < r.log.last().Seq {
-			r.setAside(r.log.between(keep, r.log.last().Seq))
-			r.log.cut(keep)
-			r.undoRepliesAfter(keep)
+			r.truncate(keep)
 		}
 		r.persist(entries...)
 	}
 	return true
+}
+
+// truncate removes the entries after keep, none of which has committed. A proven member may have marked them in an
+// earlier view, so their keys may be dirty, and reads may be waiting for them (V4, R5).
+func (r *Replica) truncate(keep view.Seq) {
+	r.setAside(r.log.between(keep, r.log.last().Seq))
+	r.log.cut(keep)
+	r.undoRepliesAfter(keep)
+	r.gate.takeBack(keep)
+	r.restartReads()
 }
 
 // continuation finds where another replica's log meets this one, and returns a

@@ -17,8 +17,8 @@ const (
 	Ask                         // for a promise (L1): ID, Asked, Lease, Term, perhaps TimeOfDay; with no Lease, only for the Commit (C7)
 	Grant                       // ID, Asked, Lease, Promised, Term, SlowDisk, NearlyFull, Exhausted, Cold, Commit, TimeOfDay, TrustedTime, DoubtFor
 	HandBack                    // the sender's incarnation is over (L3)
-	Append                      // to the successor (W2, W3): Entries, Last, Mark
-	Want                        // to the predecessor, for what the sender lacks (V4): Last, Matched
+	Append                      // to a member that the sender feeds (W2): Entries, Last; in a line, Mark too (W3)
+	Want                        // to the feeder, for what the sender lacks (V4): Last, Matched
 	Commit                      // from the tail to all (W4): Commit
 	Question                    // to the tail (R2): ID, Asked, Reads
 	Answer                      // ID, Asked, Commit, Still
@@ -29,6 +29,7 @@ const (
 	PairAsk                     // for all standing promises (L9): ID, Asked, Lease; From is the process; with no Lease, a probe (M10)
 	PairGrant                   // as a Grant, without Promised, Cold and Commit
 	Withdraw                    // Chain's promise no longer stands (L10): ID is the term that ends, and Term the next
+	Mark                        // to the tail of a star (W3): Mark
 )
 
 // IsForPair reports whether the message is for the node's Pairs, and not for a replica.

@@ -183,7 +183,7 @@ func (r *Replica) forgetAnswers() {
 // restartReads treats the waiting reads as if they had just arrived, since what
 // they were waiting for may be cut from the log (R5).
 func (r *Replica) restartReads() {
-	r.askedAt, r.dirty = 0, dirtyKeys{}
+	r.askedAt, r.dirty, r.readsMayMove = 0, dirtyKeys{}, true
 	for i := range r.waiting {
 		r.waiting[i].question = 0
 	}

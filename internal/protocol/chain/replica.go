@@ -245,7 +245,7 @@ func (r *Replica) Tick(now Time) (next Time) {
 // beat is the heartbeat: it renews the lease, and sends again whatever may have been lost.
 func (r *Replica) beat() {
 	r.renewLease()
-	r.probeSuccessor()
+	r.repeatFlow()
 	r.lastWant = want{}
 	r.writtenOff = r.lastQuestion
 	r.repeatMajorityQuestion()
@@ -270,7 +270,7 @@ func (r *Replica) Receive(now Time, from string, m *Message) {
 	switch {
 	case m.NewView != nil:
 		r.advance()
-	case m.Kind == Append || m.Kind == Commit || m.Kind == Question || m.Kind == Answer:
+	case m.Kind == Append || m.Kind == Mark || m.Kind == Commit || m.Kind == Question || m.Kind == Answer:
 		r.flow()
 	case m.Kind != Ask: // Giving a promise makes nothing possible, and is half of an idle node's work.
 		r.advance()
@@ -311,9 +311,13 @@ func (r *Replica) fromMate(sender *mate, m *Message) {
 	case News:
 		sender.nearlyFull, sender.exhausted = sender.nearlyFull || m.NearlyFull, sender.exhausted || m.Exhausted
 	case Append:
-		r.onAppend(m)
+		r.onAppend(sender, m)
+	case Mark:
+		if r.view.Star {
+			r.gather(sender, m.Mark)
+		}
 	case Want:
-		r.onWant(m)
+		r.onWant(sender, m)
 	case Commit:
 		r.learnCommit(m.Commit)
 	case Question:

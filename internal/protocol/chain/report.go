@@ -7,7 +7,7 @@ import "github.com/tallow-arcade/picket/internal/model/view"
 type summary struct {
 	silent, slow uint64 // by index in mates
 	slowDisk     bool
-	stranded     bool
+	stranded     string
 	writable     bool
 	restoring    bool
 	level        bool
@@ -18,8 +18,10 @@ func (r *Replica) summarize() summary {
 	var s summary
 	tooLate := slowLateness
 	if r.isMember() {
-		// Once the view is open the successor is level, whatever a delayed Want may say.
-		s.stranded, s.restoring = r.stranded && !r.isOpen(), r.sealed && !r.sealUnknown
+		if !r.isOpen() { // Once it is, every member is level, whatever a delayed Want may say.
+			s.stranded = r.strandedMate()
+		}
+		s.restoring = r.sealed && !r.sealUnknown
 		s.writable = r.isHead() && !r.sealed && r.blockage() == "" && r.now < r.majorityDeadline()
 	} else {
 		// A learner's log grows all the time, and only a recovery waits for word of it.
@@ -74,9 +76,7 @@ func (r *Replica) Report(now Time) view.Report {
 	if r.isLearner() && r.behind > 0 {
 		report.Behind, report.Gained = r.behind, r.gain.bytes
 	}
-	if s.stranded {
-		report.Stranded = r.successor().Node
-	}
+	report.Stranded = s.stranded
 	if s.slowDisk {
 		report.Slow = append(report.Slow, r.node)
 	}

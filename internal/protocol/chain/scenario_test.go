@@ -24,6 +24,7 @@ import (
 //	a: long SET k v    ... that is too much work to run inside the replica
 //	view a c           the manager issues the next view and tells everyone
 //	view a c / a       ... or only those after the slash; a+ joins anew; "provisional" may come first
+//	shape star|line    later views have that shape; "start" takes star=true
 //	learn d a          the manager has d copy the chain from a
 //	fence a, whole a   the manager tells a of a recovery, or that the chain is whole
 //	unstored on|off    the maps of new views say that the manager does not know them to be open, or it now does
@@ -75,6 +76,7 @@ func start(t *testing.T, d *datadriven.TestData) *world {
 	d.MaybeScanArgs(t, "reads-per-write", &w.standstill.ReadsPerWrite)
 	d.MaybeScanArgs(t, "witnesses", &w.arbiters.Witnesses)
 	d.MaybeScanArgs(t, "managers", &w.arbiters.Managers)
+	d.MaybeScanArgs(t, "star", &w.star)
 	d.MaybeScanArgs(t, "alone", &w.arbiters.Alone)
 	var members []string
 	for _, arg := range d.CmdArgs {
@@ -93,7 +95,7 @@ func start(t *testing.T, d *datadriven.TestData) *world {
 }
 
 func (w *world) issue(words []string) {
-	next := view.View{Chain: w.id, Number: w.newest.Number + 1, Restart: w.restart, Provisional: words[0] == "provisional", Arbiters: w.arbiters}
+	next := view.View{Chain: w.id, Number: w.newest.Number + 1, Star: w.star, Restart: w.restart, Provisional: words[0] == "provisional", Arbiters: w.arbiters}
 	if next.Provisional {
 		words = words[1:]
 	}
@@ -139,6 +141,8 @@ func (w *world) do(line string) error {
 				n.Assign(w.now, &view.Assignment{View: w.newest})
 			}
 		}
+	case "shape":
+		w.star = args[0] == "star"
 	case "forget":
 		w.gaps = []view.Gap{{GivenUp: true, Forgot: w.newest.Number}}
 	case "forked":

@@ -29,6 +29,7 @@ type membership struct {
 type mate struct {
 	view.Member
 	knowsView view.Number
+	progress
 	// It has said that it holds every committed write of view holdsIn, when asked at holdsAsOf (C7).
 	holdsIn   view.Number
 	holdsAsOf Time
@@ -59,9 +60,7 @@ func (r *Replica) since() view.Number {
 	return r.view.Members[r.place].Since
 }
 
-func (r *Replica) predecessor() *mate { return &r.mates[r.place-1] }
-func (r *Replica) successor() *mate   { return &r.mates[r.place] }
-func (r *Replica) tail() *mate        { return &r.mates[len(r.mates)-1] }
+func (r *Replica) tail() *mate { return &r.mates[len(r.mates)-1] }
 
 func (r *Replica) mate(node string, incarnation view.Incarnation) *mate {
 	for i := range r.mates {
@@ -169,7 +168,7 @@ func (r *Replica) meetMates() {
 		if known := r.mate(member.Node, member.Incarnation); known != nil {
 			next = *known
 		}
-		next.Member = member
+		next.Member, next.progress = member, progress{}
 		next.Node = unique.Make(next.Node).Value() // Every message reads it. One copy for all chains stays in the processor's cache.
 		mates = append(mates, next)
 	}
@@ -204,7 +203,7 @@ func (r *Replica) appendMarker() {
 	}
 }
 
-// noteMarker looks for this view's marker, from which on the successor is sent entries (V4).
+// noteMarker looks for this view's marker, from which on entries are sent on (V4).
 func (r *Replica) noteMarker() {
 	if r.marker > 0 {
 		return

@@ -38,6 +38,7 @@ func TestC8WaitsForTheLogThatCutOnesGaveWayTo(t *testing.T) {
 func TestD4TheMapTellsWhoHasStayedThroughRestartsThatNeverOpened(t *testing.T) {
 	c := settled(t, 1, 5, 0)
 	c.state.Settings.Format = format.Known.Newest
+	c.run(time.Second) // for the view that makes the chain a star
 	all := []string{"a", "b", "c", "d", "e"}
 	was := c.state.Chains[0].View
 	for range 2 {

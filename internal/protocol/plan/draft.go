@@ -231,6 +231,7 @@ func (c *draft) issue(keep group, newcomers []view.Member, reason string) {
 		m.Since = next.Number
 		next.Members = append(next.Members, m)
 	}
+	next.Star = c.wantsStar(next.Members)
 	if next.Restart = c.View.Restart; keep == 0 {
 		next.Restart = c.restart()
 	}

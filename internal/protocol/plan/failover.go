@@ -120,7 +120,7 @@ func (c *draft) heardEnough(keep group, accused accusations, accusers group) boo
 	return false
 }
 
-// stranded returns the newcomers that their predecessors cannot bring level.
+// stranded returns the newcomers that their feeders cannot bring level.
 func (c *draft) stranded() (g group) {
 	for _, m := range c.members {
 		if m.says != nil && m.says.Stranded != "" {

@@ -49,6 +49,7 @@ func round(s *State, seen *Observations, now time.Time) []Change {
 		p.moveReplicas()
 	}
 	p.rearrange()
+	p.renewShapes()
 	if !p.narrow {
 		changes = append(changes, p.settleMoves(s)...)
 	}

@@ -385,6 +385,7 @@ type View struct {
 	RestartEpoch   uint64                 `protobuf:"varint,9,opt,name=restart_epoch,json=restartEpoch,proto3" json:"restart_epoch,omitempty"`
 	SureFirst      uint32                 `protobuf:"varint,10,opt,name=sure_first,json=sureFirst,proto3" json:"sure_first,omitempty"`
 	SureLast       uint32                 `protobuf:"varint,11,opt,name=sure_last,json=sureLast,proto3" json:"sure_last,omitempty"`
+	Star           bool                   `protobuf:"varint,12,opt,name=star,proto3" json:"star,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -496,6 +497,13 @@ func (x *View) GetSureLast() uint32 {
 	return 0
 }
 
+func (x *View) GetStar() bool {
+	if x != nil {
+		return x.Star
+	}
+	return false
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -599,7 +607,7 @@ const file_internal_net_peer_peerpb_peer_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x1b\n" +
 	"\tprev_view\x18\x03 \x01(\x04R\bprevView\x12\x18\n" +
 	"\aeffects\x18\x04 \x01(\fR\aeffects\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\xff\x02\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\x93\x03\n" +
 	"\x04View\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.picket.peer.MemberR\amembers\x12 \n" +
 	"\vprovisional\x18\x02 \x01(\bR\vprovisional\x12\x1c\n" +
@@ -613,7 +621,8 @@ const file_internal_net_peer_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"sure_first\x18\n" +
 	" \x01(\rR\tsureFirst\x12\x1b\n" +
-	"\tsure_last\x18\v \x01(\rR\bsureLast\"T\n" +
+	"\tsure_last\x18\v \x01(\rR\bsureLast\x12\x12\n" +
+	"\x04star\x18\f \x01(\bR\x04star\"T\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +

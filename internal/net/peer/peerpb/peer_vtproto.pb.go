@@ -363,6 +363,16 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Star {
+		i--
+		if m.Star {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.SureLast != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SureLast))
 		i--
@@ -714,6 +724,9 @@ func (m *View) SizeVT() (n int) {
 	}
 	if m.SureLast != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SureLast))
+	}
+	if m.Star {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1782,6 +1795,26 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Star", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Star = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
