@@ -57,16 +57,15 @@ type identity struct {
 
 // Identity returns whose data this is. Both names are empty before the first Claim.
 func (s *Store) Identity() (cluster, node string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.identity.Cluster, s.identity.Node
+	id := s.identity.Load()
+	return id.Cluster, id.Node
 }
 
 // Claim binds the folder for good to one node of one cluster.
 func (s *Store) Claim(cluster, node string) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	have, want := s.identity, identity{s.identity.Format, cluster, node}
+	s.labelling.Lock()
+	defer s.labelling.Unlock()
+	have, want := *s.identity.Load(), identity{s.Format(), cluster, node}
 	switch {
 	case have == want:
 		return nil
@@ -80,7 +79,7 @@ func (s *Store) Claim(cluster, node string) error {
 	if err := want.save(s.opts); err != nil {
 		return s.explain(err)
 	}
-	s.identity = want
+	s.identity.Store(&want)
 	if err := want.label(s.opts); err != nil {
 		return s.explain(err)
 	}
@@ -88,24 +87,21 @@ func (s *Store) Claim(cluster, node string) error {
 }
 
 // Format returns the level that the folder is marked with.
-func (s *Store) Format() format.Level {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.identity.Format
-}
+func (s *Store) Format() format.Level { return s.identity.Load().Format }
 
 // RequireFormat marks the folder, so that no release which does not know the level opens it (U2).
 func (s *Store) RequireFormat(level format.Level) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if level <= s.identity.Format {
+	s.labelling.Lock()
+	defer s.labelling.Unlock()
+	if level <= s.Format() {
 		return nil
 	}
-	marked := identity{level, s.identity.Cluster, s.identity.Node}
+	marked := *s.identity.Load()
+	marked.Format = level
 	if err := marked.save(s.opts); err != nil {
 		return s.explain(err)
 	}
-	s.identity = marked
+	s.identity.Store(&marked)
 	return nil
 }
 

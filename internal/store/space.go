@@ -69,8 +69,8 @@ type space struct {
 	inPurge    atomic.Bool
 	spools     spools
 
-	mu   sync.Mutex
-	last Space
+	mu   sync.Mutex // held while the disk is asked
+	last atomic.Pointer[Space]
 }
 
 // NearlyFull reports whether the disk is down to its reserve.
@@ -82,12 +82,8 @@ func (s *Store) Exhausted() bool { return s.space.exhausted.Load() }
 // OutOfRoom reports whether at most an eighth of the reserve will be left (a quarter of a tiny one), once what is in memory has been written.
 func (s *Store) OutOfRoom() bool { return s.space.outOfRoom.Load() }
 
-// Space returns the room on the disk, as of at most a second ago.
-func (s *Store) Space() Space {
-	s.space.mu.Lock()
-	defer s.space.mu.Unlock()
-	return s.space.last
-}
+// Space returns the room on the disk, as of at most a second ago. It never waits.
+func (s *Store) Space() Space { return *s.space.last.Load() }
 
 // noteLogged looks at the disk after every megabyte of log, since a small one can fill within a second.
 func (s *Store) noteLogged(bytes int) {
@@ -105,7 +101,7 @@ func (s *Store) lookAtSpace() Space {
 	unflushed += s.writeBacks.bytes.Load()
 	now.Reserve += s.engine.Needs(s.writeBacks.bytes.Load())
 	now.Reserve -= min(s.space.spools.bytes.Load(), now.forSpools)
-	s.space.last = now
+	s.space.last.Store(&now)
 	s.space.exhausted.Store(now.Free < now.Reserve/2)
 	s.space.outOfRoom.Store(now.Free-unflushed < max(now.Reserve/8, min(now.Reserve/4, minRoomBytes)))
 	switch full := s.NearlyFull(); {

@@ -141,9 +141,11 @@ type Store struct {
 	noneAside atomic.Bool // see Aside
 	logged    atomic.Bool // see OnlyRead
 
-	mu       sync.Mutex
-	identity identity
-	chains   map[view.ChainID]*Chain
+	labelling sync.Mutex // held while the identity is changed, which waits for the disk
+	identity  atomic.Pointer[identity]
+
+	mu     sync.Mutex
+	chains map[view.ChainID]*Chain
 }
 
 // Open opens the data folder, or creates it. Reads go to the disk until Warm has run.
@@ -190,15 +192,17 @@ func (s *Store) open() (err error) {
 	usual := usualLogBytes(size)
 	s.opts.LogBytes, s.opts.Feed.Bytes = cmp.Or(s.opts.LogBytes, usual), cmp.Or(s.opts.Feed.Bytes, usual)
 	o := s.opts
-	if s.identity, err = loadIdentity(o); err != nil {
+	id, err := loadIdentity(o)
+	if err != nil {
 		return err
 	}
-	if s.identity.Format < format.Known.Oldest { // Whatever is written from here on is of that level (U4).
-		s.identity.Format = format.Known.Oldest
-		if err := s.identity.save(o); err != nil {
+	if id.Format < format.Known.Oldest { // Whatever is written from here on is of that level (U4).
+		id.Format = format.Known.Oldest
+		if err := id.save(o); err != nil {
 			return err
 		}
 	}
+	s.identity.Store(&id)
 	if s.small, err = cache.New(o.smallKeyBytes()); err != nil {
 		return err
 	}
@@ -270,10 +274,13 @@ type tables struct{ *Store }
 
 func (t tables) Flushed() map[view.ChainID]disk.Checkpoint { return t.engine.Flushed() }
 
-// Flush lets the log grow while the store loads. The log's next segment waits for this, and so in the end would every write.
-func (t tables) Flush() {
-	if !t.loading.Load() {
-		t.flush()
+// Flush lets the log grow while the store loads, since each change would then cost a miss.
+func (t tables) Flush(unhurried context.Context) {
+	if t.loading.Load() {
+		return
+	}
+	if t.writeBackAll(); unhurried.Err() != nil || !t.engine.FlushAtPace(unhurried) {
+		t.engine.Flush()
 	}
 }
 

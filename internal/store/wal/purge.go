@@ -22,9 +22,8 @@ func (l *Log) Cut() uint32 {
 // They stay while a learner is owed them, and until the tables have their effects, so it may take several calls.
 func (l *Log) Purge(upTo uint32) (gone bool) {
 	w := l.writer
-	if oldest := w.oldestFull.Load(); oldest == 0 || oldest > upTo {
-		l.awaitSpare() // It is ready once the retired files have been removed.
-		return true
+	if oldest := w.oldestFull.Load(); oldest == 0 || oldest > upTo || w.checkpoints.asking.Load() {
+		return w.gone.Load() >= upTo
 	}
 	if !slices.ContainsFunc(l.allChains(), func(c *Chain) bool { return c.isHeld(upTo) }) {
 		w.purged.Store(upTo)
@@ -33,15 +32,11 @@ func (l *Log) Purge(upTo uint32) (gone bool) {
 	return false
 }
 
-func (l *Log) awaitSpare() {
+// rotateNow waits for the spare segment, so that no write has to.
+func (l *Log) rotateNow() {
 	for len(l.writer.spare) == 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
-}
-
-// rotateNow waits for the spare segment, so that no write has to.
-func (l *Log) rotateNow() {
-	l.awaitSpare()
 	l.writer.queue.push(func(jobs []job) []job { return append(jobs, job{rotate: true}) })
 	l.Drain()
 }

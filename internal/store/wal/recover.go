@@ -75,8 +75,16 @@ func (r *recovery) startWriter(segments []segment) (err error) {
 	last := max(r.lastPlace.segment.number, r.suspect.segment.number)
 	used := slices.IndexFunc(segments, func(s segment) bool { return s.number == last }) + 1
 	w.full, w.frame.number = segments[:used:used], max(r.lastFrame, r.syncedFrame)
-	if w.current, err = prepareSegment(o, number, o.segmentSizeAfter(0), segments[used:], true, func() {}); err != nil {
+	w.checkpoints.flushed.Store(&r.flushed)
+	recycled := max(len(segments)-1, used)
+	if err := removeSegments(o, segments[used:recycled]); err != nil {
 		return err
+	}
+	if w.current, err = startSegment(o, number, segments[recycled:]); err != nil {
+		return err
+	}
+	if err := w.current.growTo(o.segmentSizeAfter(0), func() bool { return true }); err != nil {
+		return errors.Join(err, w.current.file.Close())
 	}
 	if used > 0 || r.syncedFrame > 0 {
 		w.addTips(r.allChains())
@@ -85,7 +93,7 @@ func (r *recovery) startWriter(segments []segment) (err error) {
 		}
 	}
 	w.noteOldestFull()
-	w.prepareSpare(nil, false, 0)
+	w.prepareSpare(nil, zeros{})
 	return nil
 }
 

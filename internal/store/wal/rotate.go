@@ -1,59 +1,42 @@
 package wal
 
 import (
-	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/disk"
-	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
-
-// spare is the next segment, and what the tables had flushed when it was ready.
-// Finding that out takes milliseconds, for which no write should wait.
-type spare struct {
-	*openSegment
-	flushed map[view.ChainID]disk.Checkpoint
-}
 
 // rotate moves on to the spare segment, and retires the oldest.
 func (w *writer) rotate() error {
-	old, next := w.current, w.takeSpare()
-	var spread time.Duration
-	if old.used >= old.size { // Otherwise the rotation was asked for, and another may follow at once.
-		spread = min(time.Since(w.spareBegan)/2, longestSpread)
-	}
+	o, old := w.log.opts, w.current
+	zeros := w.zerosAfter(old)
 	old.size = old.used
-	w.full, w.current = append(w.full, old.segment), next.openSegment
+	w.full, w.current = append(w.full, old.segment), w.takeSpare()
 	if err := old.file.Close(); err != nil {
 		return err
 	}
 
-	chains := w.log.allChains()
+	flushed, chains := w.checkpoints.latest(o), w.log.allChains()
 	retired := w.full[:w.expired(chains)]
 	// Applied entries must stay until the tables have their effects. With few or
-	// small writes the tables have to be asked to flush, and they go at the next turn.
+	// small writes the tables have to be asked to flush, and they go at a later turn.
 	unflushed := slices.IndexFunc(retired, func(s segment) bool {
-		return slices.ContainsFunc(chains, func(c *Chain) bool { return c.needs(s, next.flushed[c.id]) })
+		return slices.ContainsFunc(chains, func(c *Chain) bool { return c.needs(s, flushed[c.id]) })
 	})
 	if unflushed >= 0 {
 		retired = retired[:unflushed]
 	}
 	if len(retired) > 0 {
-		if err := w.retire(retired[len(retired)-1].number, chains, next.flushed); err != nil {
+		if err := w.retire(retired[len(retired)-1].number, chains, flushed); err != nil {
 			return err
 		}
 	}
 	w.full = w.full[len(retired):]
-	w.prepareSpare(retired, unflushed >= 0, spread)
+	w.checkpoints.renew(o, unflushed >= 0, old.size)
+	w.prepareSpare(retired, zeros)
 	return nil
-}
-
-func (w *writer) takeSpare() spare {
-	w.hurrySpare()
-	return <-w.spare
 }
 
 // needs reports whether the segments up to this one may have applied entries that the tables lack.
@@ -61,27 +44,6 @@ func (w *writer) takeSpare() spare {
 func (c *Chain) needs(s segment, flushed disk.Checkpoint) bool {
 	seq, ok := c.index.lastIn(s.number)
 	return ok && (flushed.Generation != c.index.generation.Load() || min(seq, c.Applied()) > flushed.Seq)
-}
-
-// longestSpread is enough to make the zeros of the largest segment a trickle.
-const longestSpread = 2 * time.Second
-
-// prepareSpare spreads the writing of any zeros over some time, unless hurrySpare is called. The log's syncs would queue behind a burst.
-func (w *writer) prepareSpare(retired []segment, flush bool, spread time.Duration) {
-	o, after := w.log.opts, w.current.segment
-	recycle := len(retired) > 0 && retired[len(retired)-1].number > w.unrecycled.Load()
-	size := o.segmentSizeAfter(after.size)
-	unhurried, hurry := context.WithCancel(context.Background())
-	w.spareBegan, w.hurrySpare = time.Now(), hurry
-	pause := func() { wait.Sleep(unhurried, spread*disk.SyncBytes/time.Duration(size)) }
-	go func() {
-		if flush {
-			o.Tables.Flush()
-		}
-		next, err := prepareSegment(o, after.number+1, size, retired, recycle, pause)
-		o.Check(err)
-		w.spare <- spare{next, o.Tables.Flushed()}
-	}()
 }
 
 // expired returns how many of the oldest segments no other replica is owed.

@@ -69,56 +69,55 @@ type openSegment struct {
 	used int
 }
 
-// prepareSegment makes a segment out of the last of the retired ones, if it may recycle that, and
-// deletes the others. Every block of it has been written before, so that its
-// syncs carry no metadata and need not wait for the file system's journal. It calls pause between two pieces of zeros.
-func prepareSegment(o Options, number uint32, size int, retired []segment, recycle bool, pause func()) (*openSegment, error) {
-	s := &openSegment{segment: segment{segmentID: segmentID{number, rand.Uint32()}}}
-	path, dir := o.segmentPath(s.segmentID), o.Dir
-	for i, old := range retired {
-		var err error
-		if i < len(retired)-1 || !recycle {
-			err = disk.Remove(o.FS, o.segmentPath(old.segmentID))
-		} else if err = o.FS.Rename(o.segmentPath(old.segmentID), path); errors.Is(err, fs.ErrNotExist) {
-			err, recycle = nil, false // Something else has removed it, and nothing in it was needed.
-		} else {
-			s.size = old.size &^ (pageSize - 1)
+// removeSegments deletes them one at a time, since a hole in the row of segments is damage.
+func removeSegments(o Options, segments []segment) error {
+	for _, s := range segments {
+		if err := errors.Join(disk.Remove(o.FS, o.segmentPath(s.segmentID)), disk.SyncDir(o.FS, o.Dir)); err != nil {
+			return err
 		}
-		// One at a time, since a hole in the row of segments is damage.
-		if err := errors.Join(err, disk.SyncDir(o.FS, dir)); err != nil {
+	}
+	return nil
+}
+
+// startSegment makes a segment out of the recycled one, if there is one. Its size is how much of it has been written before.
+func startSegment(o Options, number uint32, recycled []segment) (_ *openSegment, err error) {
+	s := &openSegment{segment: segment{segmentID: segmentID{number, rand.Uint32()}}}
+	path := o.segmentPath(s.segmentID)
+	for _, old := range recycled {
+		// If something else has removed it, nothing in it was needed.
+		if err := o.FS.Rename(o.segmentPath(old.segmentID), path); err == nil {
+			s.size = min(old.size&^(pageSize-1), o.segmentSizeAfter(maxSegmentBytes))
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
-	var err error
 	if s.file, err = o.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
 	bypassPageCache(s.file)
-	if err = s.growTo(size, pause); err == nil && (len(retired) == 0 || !recycle) {
-		err = disk.SyncDir(o.FS, dir)
-	}
-	if err != nil {
+	if err := disk.SyncDir(o.FS, o.Dir); err != nil {
 		return nil, errors.Join(err, s.file.Close())
 	}
 	return s, nil
 }
 
-func (s *openSegment) growTo(size int, pause func()) error {
-	if s.size >= size {
+// growTo raises the segment's size, and fills the new part with zeros for as long as goOn says so between two pieces.
+func (s *openSegment) growTo(size int, goOn func() bool) error {
+	written := s.size
+	if written >= size {
 		return nil
 	}
-	zeros := alignedBuffer(min(size-s.size, disk.SyncBytes))
-	for s.size < size {
-		step := zeros[:min(size-s.size, len(zeros))]
-		if err := writeAndSync(s.file, step, s.size); err != nil {
+	s.size = size
+	zeros := alignedBuffer(min(size-written, disk.SyncBytes))
+	for {
+		step := zeros[:min(size-written, len(zeros))]
+		if err := writeAndSync(s.file, step, written); err != nil {
 			return err
 		}
-		s.size += len(step)
-		if s.size < size {
-			pause()
+		if written += len(step); written == size || !goOn() {
+			return nil
 		}
 	}
-	return nil
 }
 
 func writeAndSync(f vfs.File, data []byte, offset int) error {

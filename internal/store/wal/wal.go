@@ -6,10 +6,12 @@
 // tables have its effects, and for a while after that, for replicas that were briefly away.
 //
 // frame.go has the format, writer.go the group commit, rotate.go what is
-// kept for how long, recover.go how a torn write is told from damage, and mend.go what follows damage.
+// kept for how long, spare.go where the next segment comes from, recover.go how a
+// torn write is told from damage, and mend.go what follows damage.
 package wal
 
 import (
+	"context"
 	"log/slog"
 	"maps"
 	"slices"
@@ -52,7 +54,8 @@ type Tables interface {
 	// Flushed returns the checkpoints that would outlast a crash.
 	Flushed() map[view.ChainID]disk.Checkpoint
 	// Flush brings those up to all that has been applied. If it does not, the log keeps its segments and asks again.
-	Flush()
+	// It may take its time until unhurried ends.
+	Flush(unhurried context.Context)
 }
 
 // Log is safe for concurrent use.
@@ -68,7 +71,8 @@ type Log struct {
 // Open recovers the log, or starts one. Each chain's Applied is then how far it is known to have been applied.
 func Open(opts Options) (*Log, error) {
 	l := &Log{opts: opts, chains: map[view.ChainID]*Chain{}}
-	l.writer = &writer{log: l, queue: newQueue[job](), spare: make(chan spare, 1)}
+	l.writer = &writer{log: l, queue: newQueue[job](), spare: make(chan *openSegment, 1), removed: make(chan struct{})}
+	close(l.writer.removed)
 	if err := l.recover(); err != nil {
 		return nil, err
 	}

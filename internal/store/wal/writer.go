@@ -37,14 +37,18 @@ type writer struct {
 	fullBytes                 atomic.Int64 // of the full segments
 	// The segments up to these are not to be recycled, and not to be kept for anyone: see purge.go.
 	unrecycled, purged atomic.Uint32
+	// gone is the last segment whose file has been removed or recycled.
+	gone atomic.Uint32
 	// sealDue says that a call to seal is on its way.
 	sealDue atomic.Bool
 
-	full       []segment // oldest first
-	current    *openSegment
-	spare      chan spare // the next, which is prepared in the background
-	spareBegan time.Time
-	hurrySpare func()
+	full        []segment // oldest first
+	current     *openSegment
+	spare       chan *openSegment
+	spareBegan  time.Time
+	needSpare   func()
+	removed     chan struct{} // closed once the files of all retired segments are gone
+	checkpoints checkpoints
 
 	frame  frame
 	chains []*Chain // of frame.records
@@ -59,7 +63,7 @@ type writer struct {
 func (w *writer) write(jobs []job) {
 	l := w.log
 	w.timer.start()
-	if w.current.used >= w.current.size || slices.ContainsFunc(jobs, func(j job) bool { return j.rotate }) {
+	if w.rotationDue() || slices.ContainsFunc(jobs, func(j job) bool { return j.rotate }) {
 		if w.current.used == 0 { // A segment with no frame, before one that has any, would pass for damage.
 			l.opts.Check(w.commit())
 		}
@@ -103,8 +107,8 @@ func (w *writer) write(jobs []job) {
 	if entries > 0 {
 		l.opts.Wrote(int(size), w.timer.lag())
 	}
-	if w.current.used >= w.current.size/4*3 {
-		w.hurrySpare()
+	if w.current.used >= w.current.size {
+		w.needSpare()
 	}
 
 	l.backlog.Add(-size)
@@ -216,5 +220,8 @@ func (w *writer) close() (err error) {
 		w.seal()
 		err = w.commit()
 	}
-	return errors.Join(err, w.synced.close(), w.current.file.Close(), w.takeSpare().file.Close())
+	err = errors.Join(err, w.synced.close(), w.current.file.Close(), w.takeSpare().file.Close())
+	w.checkpoints.finish()
+	<-w.removed
+	return err
 }
