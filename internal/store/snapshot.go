@@ -71,7 +71,7 @@ func (p *pinned) chunks(use func(kv.Batch) error) error {
 				return true
 			}
 			value = slices.Grow(value[:0], ref.Size())[:ref.Size()]
-			atHand := p.chain.store.blobs.TryRead(value, ref)
+			atHand := p.chain.store.blobs.ReadOrFetch(value, ref)
 			if chunk.Add(kv.Op{Kind: kv.Put, Key: op.Key, Field: op.Field, Value: value}); !atHand {
 				late[len(chunk)-len(value)] = kv.Op{Key: bytes.Clone(op.Key), Field: bytes.Clone(op.Field), Value: bytes.Clone(ref)}
 			}

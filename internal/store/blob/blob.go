@@ -111,6 +111,11 @@ type file struct {
 	pins      int // of PinPresent
 }
 
+func (f *file) setHandle(handle vfs.File) {
+	f.handle, f.fd = handle, handle.Fd()
+	forgoAccessTimes(f.fd)
+}
+
 // allFiles returns a map that never changes. It has the retired files too, until they are removed.
 func (s *Store) allFiles() map[FileID]*file { return *s.files.Load() }
 
@@ -150,15 +155,20 @@ func (r Ref) Read(dst []byte, file io.ReaderAt) error {
 	return nil
 }
 
-// TryRead is Read, unless that would wait for the disk or fail. It then has the kernel start to fetch the value.
-func (s *Store) TryRead(dst []byte, ref Ref) bool {
+// TryRead is Read, unless that would fail, or need the disk. It is for those who must go on while the disk stalls.
+func (s *Store) TryRead(dst []byte, ref Ref) bool { return s.tryRead(dst, ref, readCached) }
+
+// ReadOrFetch is TryRead, but has the kernel start to fetch a value that it lacks. That may wait for a disk that stalls.
+func (s *Store) ReadOrFetch(dst []byte, ref Ref) bool { return s.tryRead(dst, ref, readOrFetch) }
+
+func (s *Store) tryRead(dst []byte, ref Ref, read func(fd uintptr, dst []byte, offset int64) bool) bool {
 	f := s.allFiles()[ref.File()]
 	if f == nil {
 		return false
 	} else if s.readUnwritten(dst, f, ref) {
 		return true
 	}
-	return f.written.Load() > 0 && readCached(f.fd, dst, ref.offset()) && ref.Matches(dst)
+	return f.written.Load() > 0 && read(f.fd, dst, ref.offset()) && ref.Matches(dst)
 }
 
 func (s *Store) readUnwritten(dst []byte, f *file, ref Ref) bool {

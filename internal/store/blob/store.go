@@ -199,7 +199,8 @@ func (s *Store) openFile(id FileID) error {
 	if err != nil {
 		return errors.Join(err, handle.Close())
 	}
-	f := &file{id: id, handle: handle, fd: handle.Fd(), size: info.Size()}
+	f := &file{id: id, size: info.Size()}
+	f.setHandle(handle)
 	f.written.Store(f.size)
 	s.allFiles()[id], s.nextID, s.bytes = f, max(s.nextID, id+1), s.bytes+f.size
 	return nil
@@ -282,17 +283,17 @@ func (s *Store) flush() {
 }
 
 func (s *Store) write(f *file, values []byte) {
-	o, err := s.opts, error(nil)
+	o := s.opts
 	if f != s.open {
 		s.syncOpen()
-		f.handle, err = o.FS.OpenReadWrite(s.Path(f.id), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
+		handle, err := o.FS.OpenReadWrite(s.Path(f.id), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
 		o.Check(err)
-		f.fd = f.handle.Fd()
+		f.setHandle(handle)
 		o.Check(disk.SyncDir(o.FS, o.Dir))
 		o.Check(s.writeList())
 		s.open, s.synced, s.underWay = f, 0, 0
 	}
-	_, err = f.handle.Write(values)
+	_, err := f.handle.Write(values)
 	o.Check(err)
 	if end := f.written.Load() + int64(len(values)); end-s.underWay >= disk.SyncBytes {
 		_, err = f.handle.SyncTo(end)
