@@ -33,6 +33,9 @@ const (
 // A slow disk makes writes late too, so that takes it no lower than its usual size. It goes lower only
 // for a slow head, whose queue must stay shorter than its clients' patience: that is, while all writes are very late
 // to be run here, or any that was forwarded is very late to come back, since many nodes may be feeding that head.
+//
+// While commits are slow, the same traffic needs a larger window, and a stall leaves a backlog that should go in one
+// commit. So the window always has room for the ordinary flow of writes, twice over. A flood is no part of that flow.
 type Window struct {
 	*wait.Semaphore
 	usual   int
@@ -42,6 +45,7 @@ type Window struct {
 	// It changes once in each period of lateAfter.
 	size, lastUsual, periodEnd      atomic.Int64
 	sawLate, sawTimely, sawSlowHead atomic.Bool
+	flow                            flow
 }
 
 // NewWindow returns a window of its usual size.
@@ -72,6 +76,7 @@ func (w *Window) note(write Write) {
 	// Neither the way between regions nor a packet lost on it says anything of the disks.
 	travel := write.Timing.Write() + write.Timing.Resend()
 	write.Took, write.Queued = write.Took-travel, write.Queued-travel
+	w.flow.note(write.Bytes, write.Took-write.Queued)
 	if write.Took > 10*lateAfter || write.Alone && write.Took > lateAfter {
 		w.sawLate.Store(true)
 	}
@@ -84,20 +89,25 @@ func (w *Window) note(write Write) {
 
 // adapt resizes the window if a period has ended.
 func (w *Window) adapt(timing view.Timing, now time.Duration) {
-	if end := w.periodEnd.Load(); int64(now) <= end || !w.periodEnd.CompareAndSwap(end, int64(now+lateAfter)) {
+	end := w.periodEnd.Load()
+	if int64(now) <= end || !w.periodEnd.CompareAndSwap(end, int64(now+lateAfter)) {
 		return
 	}
 	size, late, timely := w.Size(), w.sawLate.Swap(false), w.sawTimely.Swap(false)
 	slowHead := w.sawSlowHead.Swap(false) || !timely
 	usual := w.usual * (1 + int(min(timing.Write()/lateAfter, mostInFlight)))
 	// It moves by a sixteenth toward a size that leaves most of it free.
-	goal := min(max(4*(size-w.Free()), usual), usual+w.usual*(windowRange-1))
+	used, largest := size-w.Free(), usual+w.usual*(windowRange-1)
+	goal := min(max(4*used, usual), largest)
 	if slowHead {
 		goal = w.usual / windowRange
 	}
 	next := min(max(goal, size-size/16), size+size/16)
 	if late || slowHead {
 		next = min(next, max(size/2, usual))
+	}
+	if needed := w.flow.needs(now-time.Duration(end)+lateAfter, used < usual, used >= size); !slowHead {
+		next = max(next, min(needed, largest))
 	}
 	if int64(usual) > w.lastUsual.Swap(int64(usual)) && usual > w.usual { // Growing into a new distance by sixteenths would take seconds.
 		next = max(next, usual)
