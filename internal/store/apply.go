@@ -49,7 +49,7 @@ func (c *Chain) apply(e kv.Entry, s *scratch) (digestsWait bool) {
 	var refs []blob.Ref
 	for op := range e.Effects.Ops() {
 		if blob.Wanted(op) {
-			op.Value = c.putValue(op)
+			op.Value = c.keepValue(e, op)
 			refs = append(refs, op.Value)
 		}
 		switch {

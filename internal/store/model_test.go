@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
 	"github.com/tallow-arcade/picket/internal/model/format"
@@ -21,9 +20,10 @@ import (
 func TestAgainstModel(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{disk: vfs.NewCrashableMem(), chains: map[view.ChainID]*modelChain{}}
+		m := &model{disk: newNamesFS(), chains: map[view.ChainID]*modelChain{}}
 		m.logBytes = rapid.SampledFrom([]int64{64 << 10, 8 << 20}).Draw(t, "logBytes")
 		m.cacheBytes = rapid.SampledFrom([]int64{64 << 10, 16 << 20}).Draw(t, "cacheBytes")
+		m.shares = rapid.Bool().Draw(t, "shares")
 		for _, id := range modelChains {
 			m.chains[id] = &modelChain{}
 		}
@@ -37,7 +37,8 @@ func TestAgainstModel(t *testing.T) {
 var modelChains = []view.ChainID{0, 255, 256}
 
 type model struct {
-	disk       *vfs.MemFS
+	disk       *namesFS
+	shares     bool // its segments with the blob files
 	logBytes   int64
 	cacheBytes int64
 	store      *testStore
@@ -95,7 +96,9 @@ var (
 func (m *model) open(t *rapid.T) {
 	opts := testOptions(m.disk)
 	opts.LogBytes, opts.CacheBytes = m.logBytes, m.cacheBytes
-	m.store = open(t, opts)
+	if m.store = open(t, opts); m.shares {
+		m.Upgrade(t)
+	}
 }
 
 func (m *model) draw(t *rapid.T) (view.ChainID, *modelChain) {
@@ -111,6 +114,9 @@ func (m *model) extend(t *rapid.T, id view.ChainID, keep int) {
 	for _, effects := range rapid.SliceOfN(effectsGen, 1, 4).Draw(t, "effects") {
 		prev := c.position(len(c.log))
 		c.log = append(c.log, kv.Entry{Position: view.Position{View: m.views, Seq: prev.Seq + 1}, PrevView: prev.View, Time: kv.Timestamp(prev.Seq) << 32, Effects: effects})
+	}
+	if m.shares {
+		m.store.urgeSharing()
 	}
 	must(t, m.store.append(id, c.log[keep:]...))
 }
@@ -167,10 +173,8 @@ func (m *model) Replace(t *rapid.T) {
 }
 
 func (m *model) CutPower(t *rapid.T) {
-	m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{
-		UnsyncedDataPercent: rapid.SampledFrom([]int{0, 50, 100}).Draw(t, "kept"),
-		RNG:                 rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
-	})
+	kept := rapid.SampledFrom([]int{0, 50, 100}).Draw(t, "kept")
+	m.disk = m.disk.afterPowerCut(kept, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
 	must(t, m.store.Close())
 	m.open(t)
 	for _, id := range modelChains {

@@ -36,7 +36,8 @@ func (s *Store) Purge(ctx context.Context) error {
 		return errDamagedInPurge
 	}
 	covered := s.appliedNow()
-	oldLog := s.log.Cut()
+	oldLog, purged := s.log.Cut()
+	defer purged()
 	s.writeBackAll()
 	s.blobs.Finish()
 	oldBlobs := s.blobs.Sizes()

@@ -169,6 +169,7 @@ func (s *Store) reclaimWhenDue(ctx context.Context) {
 	for rest := time.Second; wait.Sleep(ctx, rest); {
 		began, applied := time.Now(), s.entriesApplied()
 		s.log.Trim()
+		s.sharing.dropUnneeded()
 		tables, _ := s.engine.Usage()
 		due := s.replacedBytes.Load() > max(tables/2, worthwhile) || s.NearlyFull() && applied != compacted
 		if due && !s.loading.Load() && s.roomToFlush() && s.roomToCompact() {

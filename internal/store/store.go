@@ -109,6 +109,7 @@ type Store struct {
 	small          *cache.Cache
 	large          *largeKeys
 	misses         misses
+	sharing        sharing
 
 	writeBacks writeBacks
 	chainCount atomic.Int64
@@ -152,6 +153,7 @@ type Store struct {
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts.withDefaults(), cores: runtime.GOMAXPROCS(0), chains: map[view.ChainID]*Chain{}}
 	s.large, s.writeBacks.semaphore = newLargeKeys(s.opts.largeKeyBytes()), make(chan struct{}, maxWriteBacks)
+	s.sharing.Store = s
 	s.digests, s.scrubs = s.pacer.Stream(pacer.Fixed(digestRate)), s.pacer.Stream(pacer.Fixed(scrubRate))
 	s.feedReads, s.readingFeed = s.pacer.Stream(pacer.Fixed(feedRate)), make(chan struct{}, maxFeedReads)
 	s.damage = damage{mender: wait.NewSignal(), scrubber: wait.NewSignal(),
@@ -206,7 +208,8 @@ func (s *Store) open() (err error) {
 	if s.small, err = cache.New(o.smallKeyBytes()); err != nil {
 		return err
 	}
-	if s.blobs, err = blob.Open(blob.Options{Dir: o.path(dataDir, blobDir), FS: o.FS, MinFileBytes: o.LogBytes / 32, Check: s.check}); err != nil {
+	if s.blobs, err = blob.Open(blob.Options{Dir: o.path(dataDir, blobDir), FS: o.FS, MinFileBytes: o.LogBytes / 32,
+		Check: s.check, Reuse: s.sharing.reuse}); err != nil {
 		return err
 	}
 	if err := s.blobs.Missing(); err != nil {
@@ -229,7 +232,8 @@ func (s *Store) open() (err error) {
 	flushed := s.engine.Flushed()
 	s.feed.Start(flushed)
 	if s.log, err = wal.Open(wal.Options{Dir: o.path(dataDir, logDir), FS: o.FS, Bytes: o.LogBytes, Logger: o.Logger,
-		Tables: tables{s}, Synced: o.Events.Synced, Wrote: s.noteLogWrite, AfterSync: o.AfterSync, Damaged: s.noteDamage(Log), Check: s.check}); err != nil {
+		Tables: tables{s}, Sharing: &s.sharing, Synced: o.Events.Synced, Wrote: s.noteLogWrite,
+		AfterSync: o.AfterSync, Damaged: s.noteDamage(Log), Check: s.check}); err != nil {
 		return err
 	}
 	var replays errgroup.Group

@@ -2,8 +2,8 @@
 // store holds a short reference in each one's place. So a key with a large value is a small key
 // like any other, compactions never copy the value, and reading it takes exactly one read of the disk.
 //
-// A file is values end to end, and nothing else: a reference has the place and the checksum.
-// Files are only appended to, and are removed whole. The store's sweep decides which.
+// A file is values end to end, or else a segment of the log (adopt.go). It needs no index: a reference has the place and
+// the checksum. Files are only appended to, and are removed whole. The store's sweep decides which.
 package blob
 
 import (
@@ -55,6 +55,12 @@ func Wanted(op kv.Op) bool {
 
 var be, castagnoli = binary.BigEndian, crc32.MakeTable(crc32.Castagnoli)
 
+func newRef(id FileID, offset int64, value []byte, checksum uint32) Ref {
+	ref := append(make(Ref, 0, refBytes), refMarker...)
+	ref = be.AppendUint32(be.AppendUint32(ref, uint32(id)), uint32(offset))
+	return append(be.AppendUint32(be.AppendUint32(ref, uint32(len(value))|hashedBit), checksum), value[0])
+}
+
 // File returns where the value is.
 func (r Ref) File() FileID { return FileID(be.Uint32(r[2:])) }
 
@@ -98,7 +104,8 @@ func (r Ref) checksum() uint32 { return be.Uint32(r[14:]) }
 func (id FileID) String() string { return fmt.Sprintf("%08d.blob", uint32(id)) }
 
 type file struct {
-	id FileID
+	id      FileID
+	adopted bool // from the log, by this process
 	// written is how much can be read through handle. The values after that are in unwritten, by offset.
 	written atomic.Int64
 	handle  vfs.File

@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -130,7 +129,10 @@ func (s *Store) RemoveRetired() {
 	s.opts.Check(s.writeList())
 	s.writing.Unlock()
 	for _, f := range files {
-		s.opts.Check(errors.Join(f.handle.Close(), disk.Remove(s.opts.FS, s.Path(f.id))))
+		s.opts.Check(f.handle.Close())
+		if s.opts.Reuse == nil || !s.opts.Reuse(s.Path(f.id), f.size) {
+			s.opts.Check(disk.Remove(s.opts.FS, s.Path(f.id)))
+		}
 	}
 }
 

@@ -25,13 +25,15 @@ const (
 	firstID = 1 << 30
 )
 
-// Options configure a Store. All are required.
+// Options configure a Store. All but Reuse are required.
 type Options struct {
 	Dir          string
 	FS           vfs.FS
 	MinFileBytes int64
 	// Check is given the outcome of writes. It must not return if that is an error.
 	Check func(error)
+	// Reuse, if set, is offered each file that is about to be removed. It reports whether it has moved the file away.
+	Reuse func(path string, size int64) bool
 }
 
 // Store is a folder of blob files. It is safe for concurrent use.
@@ -54,7 +56,9 @@ type Store struct {
 	flushes          sync.WaitGroup
 
 	mu          sync.Mutex
-	current     *file // takes the next value; nil if that starts a new one
+	current     *file            // takes the next value; nil if that starts a new one
+	segments    map[uint32]*file // the adopted ones that are not finished, by the log's numbers
+	unlisted    bool             // a file has been adopted since the list was written, and a crash may take its name
 	nextID      FileID
 	queue       []queued
 	queuedBytes atomic.Int64
@@ -72,7 +76,7 @@ type queued struct {
 
 // Open opens the folder, or creates it.
 func Open(opts Options) (*Store, error) {
-	s := &Store{opts: opts, nextID: firstID}
+	s := &Store{opts: opts, nextID: firstID, segments: map[uint32]*file{}}
 	s.files.Store(&map[FileID]*file{})
 	s.era.Store(new(era))
 	if err := disk.MakeDir(opts.FS, opts.Dir); err != nil {
@@ -107,8 +111,17 @@ func (s *Store) listPath() string { return s.opts.Dir + ".json" }
 
 // writeList comes after a file is created, and before one is removed.
 func (s *Store) writeList() error {
+	s.mu.Lock()
+	files, adopted := s.allFiles(), s.unlisted
+	s.unlisted = false
+	s.mu.Unlock()
+	if adopted {
+		if err := disk.SyncDir(s.opts.FS, s.opts.Dir); err != nil {
+			return err
+		}
+	}
 	ids := append([]FileID{}, s.lost...)
-	for id, f := range s.allFiles() {
+	for id, f := range files {
 		if f.handle != nil {
 			ids = append(ids, id)
 		}
@@ -220,7 +233,7 @@ func (s *Store) Close() (err error) {
 // Put stores a value, which must not be empty, nor change until the next Flush has returned.
 // It does no I/O, and the value can be read at once.
 func (s *Store) Put(value []byte) Ref {
-	checksum, sizeField := checksumOf(value, true), uint32(len(value))|hashedBit
+	checksum := checksumOf(value, true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.current == nil || s.current.size >= min(max(s.opts.MinFileBytes, s.bytes/usualFiles), maxFileBytes) {
@@ -229,10 +242,7 @@ func (s *Store) Put(value []byte) Ref {
 		s.changeFiles(func(files map[FileID]*file) { files[s.current.id] = s.current })
 	}
 	f, size := s.current, int64(len(value))
-	ref := append(make(Ref, 0, refBytes), refMarker...)
-	ref = be.AppendUint32(be.AppendUint32(ref, uint32(f.id)), uint32(f.size))
-	ref = append(be.AppendUint32(be.AppendUint32(ref, sizeField), checksum), value[0])
-
+	ref := newRef(f.id, f.size, value, checksum)
 	f.unwritten[f.size], s.queue = value, append(s.queue, queued{f, value})
 	f.size, s.bytes, s.put = f.size+size, s.bytes+size, s.put+size
 	if s.queuedBytes.Add(size) >= flushBytes && !s.flushDue {
@@ -252,12 +262,18 @@ func (s *Store) Flush() {
 	s.flush()
 }
 
-// Sync makes the values that have been Put outlast a crash.
+// Sync makes the values of all references so far outlast a crash.
 func (s *Store) Sync() {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.flush()
 	s.syncOpen()
+	s.mu.Lock()
+	unlisted := s.unlisted
+	s.mu.Unlock()
+	if unlisted {
+		s.opts.Check(s.writeList())
+	}
 }
 
 func (s *Store) flush() {
@@ -335,8 +351,9 @@ func (s *Store) firstUnfinished() FileID {
 func (s *Store) Finish() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	ended := s.current != nil
+	ended := s.current != nil || len(s.segments) > 0
 	s.current = nil
+	clear(s.segments)
 	return ended
 }
 
@@ -346,9 +363,12 @@ func (s *Store) Finished() map[FileID]int64 {
 	defer s.mu.Unlock()
 	sizes, end := map[FileID]int64{}, slices.Min(append([]FileID{s.firstUnfinished()}, s.holds...))
 	for id, f := range s.allFiles() {
-		if id < end && !f.retired {
+		if (id < end || f.adopted) && !f.retired {
 			sizes[id] = f.size
 		}
+	}
+	for _, f := range s.segments {
+		delete(sizes, f.id)
 	}
 	return sizes
 }
@@ -374,7 +394,7 @@ func (s *Store) Size() int64 {
 	return s.bytes
 }
 
-// BytesPut returns how many bytes have been Put since Open.
+// BytesPut returns the size of the values that have got a reference since Open.
 func (s *Store) BytesPut() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -12,3 +12,10 @@ func bypassPageCache(f vfs.File) {
 		unix.FcntlInt(fd, unix.F_NOCACHE, 1)
 	}
 }
+
+// usePageCache undoes bypassPageCache.
+func usePageCache(f vfs.File) {
+	if fd := f.Fd(); fd != vfs.InvalidFd {
+		unix.FcntlInt(fd, unix.F_NOCACHE, 0)
+	}
+}

@@ -12,3 +12,10 @@ func bypassPageCache(f vfs.File) {
 		unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
 	}
 }
+
+// usePageCache undoes bypassPageCache.
+func usePageCache(f vfs.File) {
+	if fd := f.Fd(); fd != vfs.InvalidFd {
+		unix.FcntlInt(fd, unix.F_SETFL, 0)
+	}
+}

@@ -44,5 +44,7 @@ func (h *holds) need(seq view.Seq) bool {
 	return len(h.after) > 0 && slices.Min(h.after) < seq
 }
 
-// Surplus is by how much the log has outgrown its usual size for now.
-func (l *Log) Surplus() int64 { return max(l.writer.fullBytes.Load()-l.opts.Bytes, 0) }
+// Surplus is by how much the log has outgrown its usual size for now, free files included.
+func (l *Log) Surplus() int64 {
+	return max(l.writer.fullBytes.Load()-l.opts.Bytes, 0) + l.writer.free.bytes.Load()
+}

@@ -6,16 +6,19 @@ import (
 )
 
 // Cut starts a part of the log that has nothing of the log so far, even in the unused ends of recycled
-// files. It returns the last segment before that part, for Purge. Calls must not overlap.
-func (l *Log) Cut() uint32 {
+// files. It returns the last segment before that part, for Purge. Until done is called, the log neither shares a
+// segment of that part nor takes the store's files, which may have what the purge is to remove. Calls must not overlap.
+func (l *Log) Cut() (last uint32, done func()) {
 	w := l.writer
+	w.cut.Store(true)
+	l.DropFree()
 	// The spare segment may be a recycled one, and so may the next, if a rotation is under way.
-	last := w.currentNumber.Load() + 2
+	last = w.currentNumber.Load() + 2
 	w.unrecycled.Store(last)
 	for w.currentNumber.Load() <= last {
 		l.rotateNow()
 	}
-	return last
+	return last, func() { w.cut.Store(false) }
 }
 
 // Purge removes the segments up to one that Cut has returned, and reports whether they are all gone.

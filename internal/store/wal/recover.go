@@ -39,6 +39,9 @@ func (l *Log) recover() error {
 	if err := disk.MakeDir(o.FS, o.Dir); err != nil {
 		return err
 	}
+	if err := removeFree(o); err != nil {
+		return err
+	}
 	segments, err := listSegments(o)
 	if err != nil {
 		return err
@@ -76,13 +79,10 @@ func (r *recovery) startWriter(segments []segment) (err error) {
 	used := slices.IndexFunc(segments, func(s segment) bool { return s.number == last }) + 1
 	w.full, w.frame.number = segments[:used:used], max(r.lastFrame, r.syncedFrame)
 	w.checkpoints.flushed.Store(&r.flushed)
-	recycled := max(len(segments)-1, used)
-	if err := removeSegments(o, segments[used:recycled]); err != nil {
+	if w.current, err = w.recycle(number, segments[used:]); err != nil {
 		return err
 	}
-	if w.current, err = startSegment(o, number, segments[recycled:]); err != nil {
-		return err
-	}
+	<-w.removed
 	if err := w.current.growTo(o.segmentSizeAfter(0), func() bool { return true }); err != nil {
 		return errors.Join(err, w.current.file.Close())
 	}
@@ -93,7 +93,7 @@ func (r *recovery) startWriter(segments []segment) (err error) {
 		}
 	}
 	w.noteOldestFull()
-	w.prepareSpare(nil, zeros{})
+	w.prepareSpare(nil, lastSegment{})
 	return nil
 }
 

@@ -10,8 +10,7 @@ import (
 
 // rotate moves on to the spare segment, and retires the oldest.
 func (w *writer) rotate() error {
-	o, old := w.log.opts, w.current
-	zeros := w.zerosAfter(old)
+	o, old, last := w.log.opts, w.current, w.lastSegment()
 	old.size = old.used
 	w.full, w.current = append(w.full, old.segment), w.takeSpare()
 	if err := old.file.Close(); err != nil {
@@ -35,7 +34,7 @@ func (w *writer) rotate() error {
 	}
 	w.full = w.full[len(retired):]
 	w.checkpoints.renew(o, unflushed >= 0, old.size)
-	w.prepareSpare(retired, zeros)
+	w.prepareSpare(retired, last)
 	return nil
 }
 

@@ -30,7 +30,8 @@ func (id segmentID) String() string { return fmt.Sprintf(segmentNameFormat, id.n
 
 type segment struct {
 	segmentID
-	size int
+	size    int
+	private bool // see oldFile
 }
 
 func (o Options) segmentPath(id segmentID) string { return o.FS.PathJoin(o.Dir, id.String()) }
@@ -57,7 +58,7 @@ func listSegments(o Options) ([]segment, error) {
 		if err != nil {
 			return nil, err
 		}
-		segments = append(segments, segment{id, int(info.Size())})
+		segments = append(segments, segment{segmentID: id, size: int(info.Size())})
 	}
 	return segments, nil
 }
@@ -79,13 +80,13 @@ func removeSegments(o Options, segments []segment) error {
 	return nil
 }
 
-// startSegment makes a segment out of the recycled one, if there is one. Its size is how much of it has been written before.
-func startSegment(o Options, number uint32, recycled []segment) (_ *openSegment, err error) {
-	s := &openSegment{segment: segment{segmentID: segmentID{number, rand.Uint32()}}}
+// startSegment makes a segment out of an old file, or with none a new one. Its size is how much of it has been written before.
+func startSegment(o Options, number uint32, old oldFile) (_ *openSegment, err error) {
+	s := &openSegment{segment: segment{segmentID: segmentID{number, rand.Uint32()}, private: true}}
 	path := o.segmentPath(s.segmentID)
-	for _, old := range recycled {
+	if old.path != "" {
 		// If something else has removed it, nothing in it was needed.
-		if err := o.FS.Rename(o.segmentPath(old.segmentID), path); err == nil {
+		if err := o.FS.Rename(old.path, path); err == nil {
 			s.size = min(old.size&^(pageSize-1), o.segmentSizeAfter(maxSegmentBytes))
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err

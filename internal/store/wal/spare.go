@@ -20,18 +20,20 @@ const (
 	floodRate = 64 << 20
 )
 
-// zeros says how a spare gets the blocks that it lacks.
-type zeros struct {
-	spread time.Duration // over which they are written, since the log's syncs would queue behind a burst
-	flood  bool          // they are left to the frames
+// lastSegment is what the spare goes by, of the segment that has just ended.
+type lastSegment struct {
+	bytes  int
+	spread time.Duration // over which to write the zeros, since the log's syncs would queue behind a burst
+	flood  bool
 }
 
-func (w *writer) zerosAfter(old *openSegment) zeros {
-	if old.used < old.size { // The rotation was asked for, and another may follow at once.
-		return zeros{}
+func (w *writer) lastSegment() lastSegment {
+	s := w.current
+	if s.used < s.size { // The rotation was asked for, and another may follow at once.
+		return lastSegment{bytes: s.used}
 	}
 	lasted := time.Since(w.spareBegan)
-	return zeros{spread: min(lasted/2, longestSpread), flood: float64(old.used) > floodRate*lasted.Seconds()}
+	return lastSegment{bytes: s.used, spread: min(lasted/2, longestSpread), flood: float64(s.used) > floodRate*lasted.Seconds()}
 }
 
 // rotationDue reports whether the segment is full, and either the spare is ready or the segment has grown by half for lack of it.
@@ -46,42 +48,62 @@ func (w *writer) takeSpare() *openSegment {
 }
 
 // prepareSpare also disposes of the retired segments.
-func (w *writer) prepareSpare(retired []segment, z zeros) {
+func (w *writer) prepareSpare(retired []segment, last lastSegment) {
 	o, number, size := w.log.opts, w.current.number+1, w.log.opts.segmentSizeAfter(w.current.size)
 	unneeded, need := context.WithCancel(context.Background())
 	w.spareBegan, w.needSpare = time.Now(), need
 	goOn := func() bool {
-		return !z.flood && wait.Sleep(unneeded, z.spread*disk.SyncBytes/time.Duration(size)) && unneeded.Err() == nil
-	}
-	// Segments go in order, since a hole in their row is damage.
-	earlier, removed := w.removed, w.removed
-	var recycled []segment
-	if len(retired) > 0 {
-		removed = make(chan struct{})
-		if isClosed(earlier) && retired[0].number > w.unrecycled.Load() {
-			recycled = retired[:1]
-		}
-	}
-	w.removed = removed
-	remove := func() {
-		<-earlier
-		o.Check(removeSegments(o, retired[len(recycled):]))
-		w.gone.Store(retired[len(retired)-1].number)
-		close(removed)
+		return !last.flood && wait.Sleep(unneeded, last.spread*disk.SyncBytes/time.Duration(size)) && unneeded.Err() == nil
 	}
 	go func() {
-		next, err := startSegment(o, number, recycled)
+		next, err := w.recycle(number, retired)
 		o.Check(err)
-		if len(retired) > len(recycled) {
-			go remove()
-		} else if len(retired) > 0 {
-			remove()
-		}
 		if err := next.growTo(size, goOn); err != nil {
 			o.Check(errors.Join(err, next.file.Close()))
 		}
+		spare := Spare{Path: o.segmentPath(next.segmentID), Number: number, Size: next.size, Logged: last.bytes, Flood: last.flood}
+		if o.Sharing != nil && !w.cut.Load() && o.Sharing.Share(spare) {
+			next.private = false
+			usePageCache(next.file) // Its values are about to be read.
+		}
 		w.spare <- next
 	}()
+}
+
+// recycle starts a segment out of the first of the retired ones, or else a free file, or else a new one.
+// The other retired ones are removed in the background. All go in order, since a hole in their row is damage.
+func (w *writer) recycle(number uint32, retired []segment) (next *openSegment, err error) {
+	o, earlier, rest := w.log.opts, w.removed, retired
+	var old oldFile
+	if len(retired) > 0 && isClosed(earlier) && retired[0].number > w.unrecycled.Load() {
+		if ok, err := o.mayWriteOver(o.fileOf(retired[0])); err != nil {
+			return nil, err
+		} else if ok {
+			old, rest = o.fileOf(retired[0]), retired[1:]
+		}
+	}
+	if old.path == "" {
+		if old, err = w.takeFree(); err != nil {
+			return nil, err
+		}
+	}
+	if next, err = startSegment(o, number, old); err != nil || len(retired) == 0 {
+		return next, err
+	}
+	removed := make(chan struct{})
+	w.removed = removed
+	remove := func() {
+		<-earlier
+		o.Check(removeSegments(o, rest))
+		w.gone.Store(retired[len(retired)-1].number)
+		close(removed)
+	}
+	if len(rest) == 0 {
+		remove()
+	} else {
+		go remove()
+	}
+	return next, nil
 }
 
 func isClosed(c <-chan struct{}) bool {

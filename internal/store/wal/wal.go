@@ -6,8 +6,8 @@
 // tables have its effects, and for a while after that, for replicas that were briefly away.
 //
 // frame.go has the format, writer.go the group commit, rotate.go what is
-// kept for how long, spare.go where the next segment comes from, recover.go how a
-// torn write is told from damage, and mend.go what follows damage.
+// kept for how long, spare.go where the next segment comes from, share.go how a segment doubles as a blob file,
+// recover.go how a torn write is told from damage, and mend.go what follows damage.
 package wal
 
 import (
@@ -27,13 +27,14 @@ import (
 	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 )
 
-// Options configure a Log. All but AfterSync are required.
+// Options configure a Log. All but Sharing and AfterSync are required.
 type Options struct {
-	Dir    string
-	FS     vfs.FS
-	Bytes  int64 // about how much of the log is kept
-	Logger *slog.Logger
-	Tables Tables
+	Dir     string
+	FS      vfs.FS
+	Bytes   int64 // about how much of the log is kept
+	Logger  *slog.Logger
+	Tables  Tables
+	Sharing Sharing
 
 	// Synced says that the chain's Appends, up to the one with this ticket, are on disk.
 	// It is called from the log's one goroutine.
@@ -81,7 +82,10 @@ func Open(opts Options) (*Log, error) {
 }
 
 // Close finishes the queued Appends.
-func (l *Log) Close() error { return l.writer.close() }
+func (l *Log) Close() error {
+	defer l.DropFree()
+	return l.writer.close()
+}
 
 // Drain waits until all that has been appended is synced, and Synced has been told.
 func (l *Log) Drain() { l.writer.queue.drain() }

@@ -37,6 +37,9 @@ type writer struct {
 	fullBytes                 atomic.Int64 // of the full segments
 	// The segments up to these are not to be recycled, and not to be kept for anyone: see purge.go.
 	unrecycled, purged atomic.Uint32
+	// cut says that a purge is under way, so that no file is taken from the store, or shared with it.
+	cut  atomic.Bool
+	free freeFiles
 	// gone is the last segment whose file has been removed or recycled.
 	gone atomic.Uint32
 	// sealDue says that a call to seal is on its way.
@@ -47,7 +50,7 @@ type writer struct {
 	spare       chan *openSegment
 	spareBegan  time.Time
 	needSpare   func()
-	removed     chan struct{} // closed once the files of all retired segments are gone
+	removed     chan struct{} // closed once the retired segments' files are gone; whoever has or makes the spare owns it
 	checkpoints checkpoints
 
 	frame  frame
