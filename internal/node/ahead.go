@@ -15,6 +15,8 @@ type upcoming struct {
 	prospect chain.Prospect
 	logs     bool // it brings entries
 	lease    bool // it is an Ask or a Grant
+	message  bool // it is no sync, and no signal
+	signal   chain.Kind
 }
 
 func (c *cluster) expectMessages(messages []chain.Message) {
@@ -22,7 +24,8 @@ func (c *cluster) expectMessages(messages []chain.Message) {
 	for i := range messages {
 		m := &messages[i]
 		if r := c.replica(m.Chain); r != nil && !m.IsForPair() {
-			group = append(group, upcoming{r, chain.Prospect{Mark: m.Mark, Commit: m.Commit}, len(m.Entries) > 0, m.Lease > 0})
+			group = append(group, upcoming{replica: r, prospect: chain.Prospect{From: m.From, Mark: m.Mark, Commit: m.Commit},
+				logs: len(m.Entries) > 0, lease: m.Lease > 0, message: true})
 		}
 	}
 	expect(group)
@@ -38,13 +41,17 @@ func expect(group []upcoming) {
 		prefetch.Value(u.replica)
 	}
 	for _, u := range group {
-		u.replica.logic.PrefetchFields()
+		if u.signal != 0 {
+			u.replica.logic.PrefetchFor(u.signal)
+		} else {
+			u.replica.logic.PrefetchFields()
+		}
 		if u.logs {
 			u.replica.log.Prefetch()
 		}
 	}
 	for _, u := range group {
-		if r := u.replica; r.mu.TryLock() {
+		if r := u.replica; u.message && r.mu.TryLock() {
 			r.logic.PrefetchLists()
 			if u.lease {
 				r.logic.PrefetchPromises()
@@ -54,8 +61,12 @@ func expect(group []upcoming) {
 	}
 	applying := make([]upcoming, 0, peer.GroupSize)
 	for _, u := range group {
-		if r := u.replica; !u.lease && r.mu.TryLock() {
+		if r := u.replica; !u.lease && u.signal != chain.Append && r.mu.TryLock() {
 			entries, applied := r.logic.Foresee(u.prospect)
+			if !u.message && len(entries) > 0 {
+				r.logic.PrefetchFields()
+				r.logic.PrefetchFlow()
+			}
 			if applied {
 				applying = append(applying, u)
 			}

@@ -116,7 +116,7 @@ func (n *node) join(m *view.Map) *cluster {
 		Lookup:         func(node string) string { return n.locate(c.latest.Load(), node) },
 		Doubted:        func(node string) bool { return doubted(c.latest.Load(), node) },
 		RequiredFormat: func() format.Level { return c.latest.Load().Settings.RequiredFormat },
-		Deliver:        n.deliver, Expect: c.expectMessages, Refused: n.onRefused, Now: now,
+		Deliver:        n.deliver, DeliverSignals: n.deliverSignals, Expect: c.expectMessages, Refused: n.onRefused, Now: now,
 		Led: n.session.HasLeader, Marks: n.session.Marks, Believe: n.session.Believe,
 	})
 	// Clients are served from the moment that c is stored, and would take a chain with no view for one that is not ours.

@@ -161,6 +161,8 @@ type host struct{ *replica }
 
 func (h host) Send(node string, m chain.Message) { h.node.cluster.Load().mesh.Send(node, &m) }
 
+func (h host) Link(node string) chain.Link { return h.node.cluster.Load().mesh.Link(node) }
+
 func (h host) State() kv.Reading { return h.disk.Read() }
 
 func (h host) Append(entries []kv.Entry, ticket uint64) { h.log.Append(entries, ticket) }

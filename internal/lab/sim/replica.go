@@ -54,7 +54,23 @@ func (r *replica) stored() *stored { return r.disk.chains[r.oracle.id] }
 // place is the replica's index in its newest view, or -1.
 func (r *replica) place() int { return r.logic.View().Index(r.info.Name, r.incarnation) }
 
-func (r *replica) Send(name string, m chain.Message) {
+func (r *replica) Send(name string, m chain.Message) { r.send(name, m, nil) }
+
+// link is a chain.Link.
+type link struct {
+	from *replica
+	to   string
+}
+
+func (r *replica) Link(name string) chain.Link { return link{r, name} }
+
+func (l link) Signal(s chain.Signal) {
+	s.Entries = slices.Clone(s.Entries)
+	l.from.send(l.to, s.Message(), &s)
+}
+
+// send checks a message and sends it, in its short form if it has one.
+func (r *replica) send(name string, m chain.Message, short *chain.Signal) {
 	sent, to := m, r.byName[name]
 	sent.Entries = slices.Clone(m.Entries)
 	if r.now < r.pairsFrom {
@@ -82,7 +98,7 @@ func (r *replica) Send(name string, m chain.Message) {
 	}
 	r.transmit(r.node, to, func() {
 		if receiver := to.replica(sent.Chain); receiver != nil {
-			receiver.receive(r.info.Name, &sent)
+			receiver.receive(r.info.Name, &sent, short)
 		} else if r.node.replica(sent.Chain) == r && !r.node.paused && r.chance(0.1) {
 			r.logic.Refused(r.time(), name)
 			r.inspect()
@@ -90,13 +106,17 @@ func (r *replica) Send(name string, m chain.Message) {
 	})
 }
 
-func (r *replica) receive(from string, m *chain.Message) {
+func (r *replica) receive(from string, m *chain.Message, short *chain.Signal) {
 	if r.options.Verbose {
 		r.tracef("    %v <- %s: %s", r, from, describe(m))
 	}
 	before := r.logic.View().Number
 	r.stale = m.View < before
-	r.logic.Receive(r.time(), from, m)
+	if short != nil {
+		r.logic.ReceiveSignal(r.time(), from, short)
+	} else {
+		r.logic.Receive(r.time(), from, m)
+	}
 	after := r.logic.View().Number
 	if m.NewView != nil && after < m.NewView.Number {
 		r.fail(NewestView, "%v was sent view %d, but stays in %d", r, m.NewView.Number, after)

@@ -90,9 +90,10 @@ func (d *decoder) decode(b []byte, m *chain.Message) error {
 		if len(wire.Effects) > 0 {
 			e.Effects, wire.Effects = wire.Effects, nil // The entry outlives this message, so it takes the memory.
 		}
-		if err := addEntry(m, e); err != nil {
+		if err := checkEntry(&e, m.Entries); err != nil {
 			return err
 		}
+		m.Entries = append(m.Entries, e)
 	}
 	var err error
 	if w.NewView != nil {
@@ -101,12 +102,11 @@ func (d *decoder) decode(b []byte, m *chain.Message) error {
 	return err
 }
 
-// addEntry refuses an entry that is malformed, or does not continue those before it.
-func addEntry(m *chain.Message, e kv.Entry) error {
-	if e.Seq == 0 || !e.Effects.Valid() || len(m.Entries) > 0 && e.Prev() != m.Entries[len(m.Entries)-1].Position {
+// checkEntry refuses an entry that is malformed, or does not continue those before it.
+func checkEntry(e *kv.Entry, before []kv.Entry) error {
+	if e.Seq == 0 || !e.Effects.Valid() || len(before) > 0 && e.Prev() != before[len(before)-1].Position {
 		return errMalformed
 	}
-	m.Entries = append(m.Entries, e)
 	return nil
 }
 

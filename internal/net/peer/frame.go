@@ -51,11 +51,27 @@ func (f *frames) add(m *chain.Message) {
 		f.bytes = f.encoder.appendFrame(f.bytes, m)
 		return
 	}
-	start := len(f.bytes) - f.open
+	start := f.openFrame()
+	f.bytes = appendPacked(f.bytes, m)
+	f.added(start)
+}
+
+func (f *frames) addSignal(s *chain.Signal) {
+	start := f.openFrame()
+	f.bytes = appendSignal(f.bytes, s)
+	f.added(start)
+}
+
+// openFrame returns the start of a frame that can take more.
+func (f *frames) openFrame() (start int) {
+	start = len(f.bytes) - f.open
 	if f.open == 0 {
 		f.bytes = append(append(f.bytes, make([]byte, frameHeader)...), packedTag)
 	}
-	f.bytes = appendPacked(f.bytes, m)
+	return start
+}
+
+func (f *frames) added(start int) {
 	f.open = len(f.bytes) - start
 	// Unlocking waits for all stores, so the next message's place is asked for now.
 	prefetch.Slice(f.bytes[len(f.bytes):min(len(f.bytes)+usualEntryBytes, cap(f.bytes))])

@@ -56,19 +56,33 @@ func newLink(mesh *Mesh, node string) *link {
 func (l *link) enqueue(m *chain.Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !mayWait(m) && !l.urgent {
+	if l.admit(mayWait(m.Kind) && !m.Opening) {
+		l.queue.add(m)
+	}
+}
+
+// Signal makes it a chain.Link.
+func (l *link) Signal(s chain.Signal) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.admit(mayWait(s.Kind)) {
+		l.queue.addSignal(&s)
+	}
+}
+
+// admit sees that the queue will be sent, and reports whether it has room. It needs the lock.
+func (l *link) admit(patient bool) bool {
+	if !patient && !l.urgent {
 		l.urgent = true
 		l.mesh.urgent.add(l)
 	} else if len(l.queue.bytes) == 0 {
 		l.mesh.patient.add(l)
 	}
-	if len(l.queue.bytes) < maxQueuedBytes {
-		l.queue.add(m)
-	}
 	if !l.running {
 		l.running = true
 		go l.run()
 	}
+	return len(l.queue.bytes) < maxQueuedBytes
 }
 
 func (l *link) flush() {

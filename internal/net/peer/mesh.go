@@ -41,6 +41,8 @@ type Options struct {
 	Deliver func(now chain.Time, from string, m *chain.Message)
 	// Expect, if set, is first shown each group of messages, so that it can fetch the memory that they will need.
 	Expect func([]chain.Message)
+	// DeliverSignals is Expect and Deliver for a group of signals. They may overtake the messages that came with them.
+	DeliverSignals func(now chain.Time, from string, signals []chain.Signal)
 	// Refused says that nothing listens where a node should.
 	Refused func(node string)
 	Now     func() chain.Time
@@ -81,11 +83,7 @@ func isLease(m *chain.Message) bool {
 
 // Send queues a message until the next Flush. It never blocks.
 func (m *Mesh) Send(node string, message *chain.Message) {
-	to, ok := (*m.peers.Load())[node]
-	if !ok {
-		to = m.addPeer(node)
-	}
-	switch {
+	switch to := m.linksTo(node); {
 	case message.IsProbe():
 		to.probes.enqueue(message)
 	case isLease(message):
@@ -93,6 +91,16 @@ func (m *Mesh) Send(node string, message *chain.Message) {
 	default:
 		to.rest.enqueue(message)
 	}
+}
+
+// Link returns the way on which Send would queue entries, marks and commit points. It lasts as long as the Mesh.
+func (m *Mesh) Link(node string) chain.Link { return m.linksTo(node).rest }
+
+func (m *Mesh) linksTo(node string) links {
+	if to, ok := (*m.peers.Load())[node]; ok {
+		return to
+	}
+	return m.addPeer(node)
 }
 
 func (m *Mesh) addPeer(node string) links {
@@ -130,8 +138,8 @@ func (m *Mesh) Hold(on bool) {
 
 // mayWait reports whether a message is part of the steady flow of writes. Reads, leases and
 // changes of view wait for the other messages, so those are never held back.
-func mayWait(m *chain.Message) bool {
-	return (m.Kind == chain.Append || m.Kind == chain.Mark || m.Kind == chain.Commit) && !m.Opening
+func mayWait(kind chain.Kind) bool {
+	return kind == chain.Append || kind == chain.Mark || kind == chain.Commit
 }
 
 // linkSet is a list of links to flush.

@@ -14,7 +14,7 @@ import (
 
 // The messages that gather for one peer share a frame, and so one checksum:
 //
-//	body:    packedTag, messages
+//	body:    packedTag, messages and signals (signals.go)
 //	message: kind (1), flags (1), chain (2), which words follow (4), entries (4), from, to, view (8 each), words (8 each), entries
 //	entry:   view, seq, previous view, time (8 each), size of the effects (4), effects
 //
@@ -91,8 +91,13 @@ func appendPacked(b []byte, m *chain.Message) []byte {
 	le.PutUint64(header[12:], uint64(m.From))
 	le.PutUint64(header[20:], uint64(m.To))
 	le.PutUint64(header[28:], uint64(m.View))
-	for i := range m.Entries {
-		e := &m.Entries[i]
+	return appendEntries(b, m.Entries)
+}
+
+func appendEntries(b []byte, entries []kv.Entry) []byte {
+	le := binary.LittleEndian
+	for i := range entries {
+		e := &entries[i]
 		b = le.AppendUint64(le.AppendUint64(b, uint64(e.View)), uint64(e.Seq))
 		b = le.AppendUint64(le.AppendUint64(b, uint64(e.PrevView)), uint64(e.Time))
 		b = append(le.AppendUint32(b, uint32(len(e.Effects))), e.Effects...)
@@ -131,22 +136,26 @@ func unpack(b []byte, m *chain.Message) (rest []byte, err error) {
 	m.Exhausted, m.Cold, m.TooFar = flags&flagExhausted != 0, flags&flagCold != 0, flags&flagTooFar != 0
 	m.Entries = entries
 	for range le.Uint32(header[8:]) {
-		if rest, err = unpackEntry(rest, m); err != nil {
+		var e kv.Entry
+		if e, rest, err = unpackEntry(rest, m.Entries); err != nil {
 			return nil, err
 		}
+		e.Effects = bytes.Clone(e.Effects)
+		m.Entries = append(m.Entries, e)
 	}
 	return rest, nil
 }
 
-func unpackEntry(b []byte, m *chain.Message) (rest []byte, err error) {
+// unpackEntry reads the entry that b starts with, which must continue those before it. Its effects are a part of b.
+func unpackEntry(b []byte, before []kv.Entry) (e kv.Entry, rest []byte, err error) {
 	le := binary.LittleEndian
 	if len(b) < packedEntryLen || uint64(len(b)-packedEntryLen) < uint64(le.Uint32(b[32:])) {
-		return nil, errMalformed
+		return e, nil, errMalformed
 	}
-	e := kv.Entry{Position: position(le.Uint64(b), le.Uint64(b[8:])), PrevView: view.Number(le.Uint64(b[16:])), Time: kv.Timestamp(le.Uint64(b[24:]))}
+	e = kv.Entry{Position: position(le.Uint64(b), le.Uint64(b[8:])), PrevView: view.Number(le.Uint64(b[16:])), Time: kv.Timestamp(le.Uint64(b[24:]))}
 	end := packedEntryLen + int(le.Uint32(b[32:]))
 	if end > packedEntryLen {
-		e.Effects = bytes.Clone(b[packedEntryLen:end])
+		e.Effects = b[packedEntryLen:end]
 	}
-	return b[end:], addEntry(m, e)
+	return e, b[end:], checkEntry(&e, before)
 }

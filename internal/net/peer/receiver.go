@@ -29,6 +29,7 @@ type Receiver struct {
 	filled      int
 	arrived     chain.Time      // read after the last bytes in the buffer came
 	group       []chain.Message // decoded, and not yet delivered
+	signals     signals
 	decoder     decoder
 }
 
@@ -87,7 +88,11 @@ func (r *Receiver) decodeFrame(frame []byte) (err error) {
 		return r.decoder.decode(body, r.nextMessage())
 	}
 	for rest := body[1:]; len(rest) > 0 && err == nil; {
-		rest, err = unpack(rest, r.nextMessage())
+		if !isSignal(rest) {
+			rest, err = unpack(rest, r.nextMessage())
+		} else if rest, err = r.signals.unpack(rest); len(r.signals.list) == GroupSize {
+			r.deliverSignals()
+		}
 	}
 	return err
 }
@@ -101,7 +106,16 @@ func (r *Receiver) nextMessage() *chain.Message {
 	return &r.group[len(r.group)-1]
 }
 
+func (r *Receiver) deliverSignals() {
+	if len(r.signals.list) > 0 {
+		r.carriesData = true
+		r.mesh.DeliverSignals(r.arrived, r.from, r.signals.list)
+		r.signals.reset()
+	}
+}
+
 func (r *Receiver) deliverGroup() {
+	r.deliverSignals()
 	if len(r.group) > 0 && r.mesh.Expect != nil {
 		r.mesh.Expect(r.group)
 	}

@@ -12,23 +12,44 @@ import (
 // is most of what it costs. With the hints in this file, a Host that has a group of events waits for all of them at once.
 // Each hint reads only what the one before it has asked for. None changes anything, and no rule rests on them.
 
-// PrefetchFields asks for the fields that the flow of writes uses. It is safe for concurrent use.
-func (r *Replica) PrefetchFields() {
-	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(r)), unsafe.Offsetof(r.seldomUsed)))
+func (r *Replica) prefetchBetween(start, end uintptr) {
+	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(r)), end)[start:])
 }
 
-// PrefetchLists asks for what those fields point to.
+// PrefetchFields asks for the fields that the flow of reads and writes uses. It is safe for concurrent use.
+func (r *Replica) PrefetchFields() { r.prefetchBetween(0, unsafe.Offsetof(r.seldomUsed)) }
+
+// PrefetchFor asks for all the fields that a Signal of this kind is likely to use. It is safe for concurrent use.
+func (r *Replica) PrefetchFor(kind Kind) {
+	if kind == Commit {
+		r.PrefetchFields()
+	} else {
+		r.prefetchBetween(0, unsafe.Offsetof(r.forCommits))
+	}
+}
+
+// PrefetchLists asks for all else that a Message, a Write or a Tick uses.
 func (r *Replica) PrefetchLists() {
 	prefetch.Value(r.view)
-	prefetch.Line(r.gate)
 	prefetch.Slice(r.mates)
-	entries := r.log.entries
-	prefetch.Slice(entries[:min(len(entries)+1, cap(entries), maxAhead)])
-	prefetch.Line(&r.replacing)
+	r.prefetchBetween(unsafe.Offsetof(r.seldomUsed), unsafe.Offsetof(r.history))
+	r.PrefetchFlow()
+}
+
+// PrefetchFlow asks for all else that a sync or a commit uses.
+func (r *Replica) PrefetchFlow() {
+	if entries := r.log.entries; cap(entries) > len(r.log.usual) {
+		prefetch.Slice(entries[:min(len(entries)+1, cap(entries), maxAhead)])
+	}
+	if r.isMember() && !r.stream.IsStar() {
+		prefetch.Value(r.view)
+		prefetch.Slice(r.mates)
+	}
 	if r.isHead() {
 		prefetch.Slice(r.owed[:min(len(r.owed)+1, cap(r.owed), maxAhead)])
-		prefetch.Value(&r.settings)
-		prefetch.Value(&r.majority)
+		prefetch.Value(r.view)
+		r.prefetchBetween(unsafe.Offsetof(r.leases), unsafe.Offsetof(r.history)+1)
+		r.prefetchBetween(unsafe.Offsetof(r.settings), unsafe.Offsetof(r.newDuties))
 	}
 }
 
@@ -45,7 +66,8 @@ const maxAhead = 4
 
 // Prospect is what an event that is about to come will say. A part that it will not say is 0.
 type Prospect struct {
-	Mark, Commit view.Seq // from a Message
+	From         view.Incarnation
+	Mark, Commit view.Seq // from a Message or a Signal
 	Ticket       uint64   // for Synced
 }
 
@@ -54,15 +76,26 @@ type Prospect struct {
 func (r *Replica) Foresee(p Prospect) (entries []kv.Entry, applied bool) {
 	l := &r.log
 	synced := min(max(l.synced, ticketSeq(p.Ticket)), l.last().Seq)
-	after, upTo := max(r.mark, l.applying), synced
+	after, upTo := max(r.stream.Mark(), l.applying), synced
 	switch {
 	case p.Commit > l.applying:
 		after, upTo, applied = l.applying, min(p.Commit, synced), true
-	case r.isMember() && len(r.sources()) > 0:
-		upTo, applied = min(max(r.gathered, p.Mark), synced), r.isTail()
+	default:
+		upTo, applied = r.stream.DurableWith(synced, p.From, p.Mark), r.isTail()
 	}
 	if upTo <= after {
 		return nil, false
 	}
 	return l.between(after, min(upTo, after+maxAhead)), applied
+}
+
+// Prospect returns what the signal says.
+func (s *Signal) Prospect() Prospect {
+	switch s.Kind {
+	case Mark:
+		return Prospect{From: s.From, Mark: s.Seq}
+	case Commit:
+		return Prospect{Commit: s.Seq}
+	}
+	return Prospect{}
 }

@@ -1,6 +1,10 @@
 package chain
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/model/view"
+)
 
 // Standstill says when the tail promises to commit nothing for a while, and for how long (R6).
 //
@@ -49,7 +53,7 @@ func (r *Replica) onQuestion(sender *mate, m *Message) {
 		r.questions = make([]question, len(r.mates))
 	}
 	// Answering the newest question answers the earlier ones too.
-	if q := &r.questions[r.view.Index(sender.Node, sender.Incarnation)]; m.ID >= q.id {
+	if q := &r.questions[sender.index]; m.ID >= q.id {
 		*q = question{id: m.ID, asked: m.Asked, received: r.now, owed: true}
 		r.anyOwed, r.wanted = true, true
 	}
@@ -59,11 +63,11 @@ func (r *Replica) onQuestion(sender *mate, m *Message) {
 func (r *Replica) standsStill() bool { return r.now < r.stillUntil }
 
 // commit is the tail's commit of all up to its durable mark (W3, W4).
-func (r *Replica) commit() {
-	r.paid = max(r.paid-int(r.mark-min(r.mark, r.log.committed))*r.standstill.ReadsPerWrite, 0)
-	r.learnCommit(r.mark)
-	for i := range r.mates {
-		r.send(&r.mates[i], Message{Kind: Commit, Commit: r.mark})
+func (r *Replica) commit(mark view.Seq) {
+	r.paid = max(r.paid-int(mark-min(mark, r.log.committed))*r.standstill.ReadsPerWrite, 0)
+	r.learnCommit(mark)
+	for mate := range r.stream.Mates() {
+		r.signal(mate, Commit, mark, nil)
 	}
 }
 

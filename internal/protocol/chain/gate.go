@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"slices"
 	"sync/atomic"
 
@@ -8,7 +9,6 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
-	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 )
 
 // Gate lets clean reads through without entering the Replica, so that they
@@ -28,11 +28,16 @@ type Gate struct {
 	// generation numbers the periods in which this replica has served reads, and is 0 between them.
 	// A read's Ticket is the generation that admitted it, so Confirm can tell if that period has ended (R5).
 	generation atomic.Uint64
-	served     atomic.Uint32 // see Served
 	leaseEnds  atomic.Int64
-	paired     atomic.Pointer[pairedLease] // may outlast leaseEnds
 	applied    atomic.Uint64
 	passed     atomic.Uint64 // the highest mark passed in any view of this generation, less what has been truncated
+	// sealedTag is set while that hash tag alone is being restored (B3).
+	sealedTag atomic.Pointer[kv.TagHash]
+	served    atomic.Uint32 // see Served
+
+	touched touched
+
+	paired atomic.Pointer[pairedLease] // may outlast leaseEnds
 	// currentAsOf is a time such that all that commits before it is applied here. In a standstill it is in the future.
 	currentAsOf atomic.Int64
 
@@ -40,29 +45,12 @@ type Gate struct {
 	dirtyReads      atomic.Uint32
 	tailStandsStill atomic.Bool
 
-	// sealedTag is set while that hash tag alone is being restored (B3).
-	sealedTag atomic.Pointer[kv.TagHash]
-
 	failingOver atomic.Bool
 	headLostAt  atomic.Int64 // 0 unless another member is the head, and is silent
 	warmMate    atomic.Pointer[string]
 
 	generations uint64 // how many there have been
-
-	// touched is the dirty set, as a hash table without locks. Each place holds the sequence number of
-	// the newest passed entry that touches a key, above a tag made of tagBits more of that key's hash.
-	// Nothing needs clearing, since a key is clean once applied has reached that number. A key may take any place
-	// of its bucket. If those are all dirty, one gets anyTag, which matches every key: a clean key may wait, but no dirty key gets through.
-	touched [512]atomic.Uint64
 }
-
-const (
-	tagBits = 16
-	tagMask = 1<<tagBits - 1
-	anyTag  = 0
-	// With one place to a bucket, the writes that are on their way between regions would send over 1% of clean reads to the Replica.
-	bucketSize = 4
-)
 
 // FailingOver reports whether the chain has lost a member, so that a read which
 // is waiting may have to wait for a lease to run out.
@@ -122,32 +110,14 @@ func (g *Gate) newest(keys [][]byte) view.Seq {
 	if keys == nil {
 		return view.Seq(g.passed.Load())
 	}
-	var newest uint64
+	var newest view.Seq
 	for _, key := range keys {
-		bucket, tag := g.bucket(xxhash.Sum64(key))
-		for i := range bucket {
-			if t := bucket[i].Load(); t&tagMask == tag || t&tagMask == anyTag {
-				newest = max(newest, t>>tagBits)
-			}
-		}
+		newest = max(newest, g.touched.newest(xxhash.Sum64(key), view.Seq(g.applied.Load())))
 	}
-	return view.Seq(newest)
+	return newest
 }
 
-func (g *Gate) bucket(hash uint64) (bucket *[bucketSize]atomic.Uint64, tag uint64) {
-	return (*[bucketSize]atomic.Uint64)(g.touched[hash*bucketSize%uint64(len(g.touched)):]), hash >> (64 - tagBits)
-}
-
-func (g *Gate) touch(hash uint64, seq view.Seq) {
-	bucket, tag := g.bucket(hash)
-	for i := range bucket {
-		if t := bucket[i].Load(); t&tagMask == tag || t>>tagBits <= g.applied.Load() {
-			bucket[i].Store(uint64(seq)<<tagBits | tag)
-			return
-		}
-	}
-	bucket[0].Store(uint64(seq)<<tagBits | anyTag)
-}
+func (g *Gate) touch(hash uint64, seq view.Seq) { g.touched.add(hash, seq, view.Seq(g.applied.Load())) }
 
 // pass makes dirty the keys of the entries up to the durable mark. It must come before
 // the mark leaves this member, since from then on the tail may commit those entries.
@@ -158,9 +128,7 @@ func (g *Gate) pass(l *log, mark view.Seq) {
 	}
 	for _, e := range l.between(passed, mark) {
 		if isHuge(e) || releases(e) {
-			for i := range g.touched {
-				g.touched[i].Store(uint64(e.Seq)<<tagBits | anyTag)
-			}
+			g.touched.addAll(e.Seq)
 			continue
 		}
 		if carriesRows(e) {
@@ -172,33 +140,23 @@ func (g *Gate) pass(l *log, mark view.Seq) {
 	g.passed.Store(uint64(mark))
 }
 
-// touchKeys asks for the places of all of an entry's keys before it changes the first, and so waits for memory once.
 func (g *Gate) touchKeys(e kv.Entry) {
-	hashes := make([]uint64, 0, 16)
+	var previous []byte
 	for op := range e.Effects.Ops() {
-		if hash := xxhash.Sum64(op.Key); len(hashes) == 0 || hash != hashes[len(hashes)-1] {
-			bucket, _ := g.bucket(hash)
-			prefetch.Line(&bucket[0])
-			hashes = append(hashes, hash)
+		if !bytes.Equal(op.Key, previous) {
+			hash := xxhash.Sum64(op.Key)
+			g.touch(hash, e.Seq)
+			previous = op.Key
 		}
-	}
-	for _, hash := range hashes {
-		g.touch(hash, e.Seq)
 	}
 }
 
-// takeBack follows a truncation of the log. A place has only the newest entry that touches its key, and an earlier one
-// may have too. So a key that a lost entry touched stays dirty until the last entry that is kept has been applied.
+// takeBack follows a truncation of the log.
 func (g *Gate) takeBack(keep view.Seq) {
-	if g.passed.Load() <= uint64(keep) {
-		return
+	if g.passed.Load() > uint64(keep) {
+		g.touched.lowerTo(keep)
+		g.passed.Store(uint64(keep))
 	}
-	for i := range g.touched {
-		if t := g.touched[i].Load(); t>>tagBits > uint64(keep) {
-			g.touched[i].Store(uint64(keep)<<tagBits | t&tagMask)
-		}
-	}
-	g.passed.Store(uint64(keep))
 }
 
 func (g *Gate) open() {
@@ -219,11 +177,7 @@ func (g *Gate) renew() {
 // close voids every ticket (R5), and forgets entries that may now be cut.
 func (g *Gate) close(applied view.Seq) {
 	g.generation.Store(0)
-	for i := range g.touched {
-		if g.touched[i].Load() != 0 {
-			g.touched[i].Store(0)
-		}
-	}
+	g.touched.lowerTo(0)
 	g.passed.Store(0)
 	g.applied.Store(uint64(applied))
 }

@@ -160,6 +160,18 @@ func (n *node) Send(to string, m chain.Message) {
 	}})
 }
 
+// link is a chain.Link.
+type link struct{ from, to *node }
+
+func (n *node) Link(to string) chain.Link { return link{n, n.world.node(to)} }
+
+func (l link) Signal(s chain.Signal) {
+	s.Entries = slices.Clone(s.Entries)
+	l.from.pending = append(l.from.pending, step{hold{l.from.name, l.to.name, kinds[s.Kind]}, l.to, func() {
+		l.to.ReceiveSignal(l.to.now, l.from.name, &s)
+	}})
+}
+
 func (n *node) Append(entries []kv.Entry, ticket uint64) {
 	entries = slices.Clone(entries)
 	n.later("disk", func() {

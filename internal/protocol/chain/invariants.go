@@ -17,9 +17,9 @@ func (r *Replica) assertInvariants() {
 	l := &r.log
 	last := l.last().Seq
 	r.assert(l.applied.Seq <= l.applying && l.applying <= min(l.committed, l.synced), "only committed and synced entries are applied")
-	r.assert(max(l.committed, l.synced, r.marker, r.sent) <= last, "nothing points past the end of the log")
-	r.assert(r.mark <= l.synced, "the durable mark covers only synced entries (W3)")
-	r.assert(r.mark == 0 || r.marker > 0 && r.mark >= r.marker, "the durable mark does not fall short of the view's marker (W3)")
+	r.assert(max(l.committed, l.synced, r.marker, r.stream.Sent()) <= last, "nothing points past the end of the log")
+	r.assert(r.stream.Mark() <= l.synced, "the durable mark covers only synced entries (W3)")
+	r.assert(r.stream.Mark() == 0 || r.marker > 0 && r.stream.Mark() >= r.marker, "the durable mark does not fall short of the view's marker (W3)")
 	r.assert(r.isHead() || len(r.held) == 0, "only the head holds writes (W1)")
 	r.assert(r.isMember() || len(r.owed) == 0 && r.gate.generation.Load() == 0, "only a member owes replies or admits reads (R5)")
 }
@@ -58,7 +58,7 @@ func (r *Replica) checkOpenGate() {
 	r.assert(r.Proven() && !r.sealedWhole() && !r.halted, "only a proven member that is neither halted nor being restored admits reads (R1)")
 	r.assert(r.gate.applied.Load() == uint64(l.applied.Seq), "the gate knows what is applied")
 	r.assert(r.gate.newest(nil) <= l.last().Seq, "no key is dirty for an entry that has been truncated (R5)")
-	for _, e := range l.between(l.applied.Seq, max(l.applied.Seq, r.mark)) {
+	for _, e := range l.between(l.applied.Seq, max(l.applied.Seq, r.stream.Mark())) {
 		dirty := r.gate.newest(nil) >= e.Seq
 		left := maxOpsInside
 		for op := range e.Effects.Ops() {
@@ -81,7 +81,7 @@ func (r *Replica) assert(holds bool, invariant string) {
 func (r *Replica) violated(invariant string) {
 	l := &r.log
 	panic(fmt.Sprintf("chain %d on %s: broken invariant: %s; view=%d place=%d marker=%d mark=%d sent=%d applied=%d applying=%d committed=%d synced=%d last=%d",
-		r.chain, r.node, invariant, r.view.Number, r.place, r.marker, r.mark, r.sent, l.applied.Seq, l.applying, l.committed, l.synced, l.last().Seq))
+		r.chain, r.node, invariant, r.view.Number, r.place, r.marker, r.stream.Mark(), r.stream.Sent(), l.applied.Seq, l.applying, l.committed, l.synced, l.last().Seq))
 }
 
 // Overcounts reports whether this replica may rely on a mate's promise for longer than the mate

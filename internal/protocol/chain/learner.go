@@ -46,7 +46,6 @@ type learner struct {
 	gain               gain
 	copying            *view.Progress // set while the Host fetches a snapshot
 	copyingFrom        string         // which need not be the manager's choice
-	replacing          bool           // set while the Host replaces or drops the data, or sets it aside
 }
 
 // gain is how many more bytes a learner has taken than its chain has added. Fetches are limited in bytes, so

@@ -62,7 +62,9 @@ type contact struct {
 
 func (r *Replica) beatEvery() Time { return r.settings.Lease / beatsPerLease }
 
-func (r *Replica) hasLease() bool { return r.now < r.leaseEnds || r.gate.paired.Load().holds(r.now) }
+func (r *Replica) hasLease() bool {
+	return int64(r.now) < r.gate.leaseEnds.Load() || r.gate.paired.Load().holds(r.now)
+}
 
 func (r *Replica) isSilent(m mate) bool { return m.silent(r.beats) }
 

@@ -26,6 +26,8 @@ type log struct {
 	cuts uint64
 	// appliedMarkers has the applied entries that have been read for C5: what each follows if it is a marker, and else nothing.
 	appliedMarkers map[view.Position]view.Position
+	// usual is the memory of entries while they are few, so that they come into the processor's cache with the rest.
+	usual [2]kv.Entry
 }
 
 func (l *log) reset(applied view.Position) {
@@ -65,7 +67,14 @@ func (l *log) between(after, upTo view.Seq) []kv.Entry {
 }
 
 func (l *log) add(entries []kv.Entry) {
+	if len(l.entries) == 0 && cap(l.entries) <= 4*len(l.usual) { // A chain that has needed more is busy enough to stay in the cache.
+		l.entries = l.usual[:0]
+	}
+	outgrown := cap(l.entries) == len(l.usual) && len(l.entries)+len(entries) > len(l.usual)
 	l.entries = append(l.entries, entries...)
+	if outgrown {
+		clear(l.usual[:])
+	}
 	l.bytes += kv.SizeOf(entries)
 }
 
@@ -151,7 +160,7 @@ func (r *Replica) Applied(now Time, seq view.Seq) {
 func (r *Replica) applyCommitted() {
 	upTo := min(r.log.committed, r.log.synced)
 	upTo = r.upToStep(upTo)
-	if upTo > r.log.applying && !r.view.Provisional {
+	if upTo > r.log.applying && !r.stream.IsProvisional() {
 		r.host.Apply(r.log.between(r.log.applying, upTo))
 		r.log.applying = upTo
 	}

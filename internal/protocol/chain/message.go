@@ -87,9 +87,12 @@ func (r *Replica) reply(node string, to *Message, m Message) {
 	r.post(node, to.From, to.View, &m)
 }
 
+// isOpening is what Message.Opening says.
+func (r *Replica) isOpening() bool { return !r.isOpen() || r.lastStep > r.log.applied.Seq }
+
 func (r *Replica) post(node string, to view.Incarnation, knowsView view.Number, m *Message) {
 	m.Chain, m.From, m.To, m.View = r.chain, r.incarnation, to, r.view.Number
-	m.Opening = !r.isOpen() || r.lastStep > r.log.applied.Seq
+	m.Opening = r.isOpening()
 	// A retired chain's last view comes only by the map. A peer would take it for malformed, and drop the link that all chains share.
 	if knowsView < r.view.Number && len(r.view.Members) > 0 {
 		m.NewView = r.view

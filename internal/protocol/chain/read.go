@@ -14,8 +14,6 @@ const maxQuestions = 64
 type reads struct {
 	waiting []waitingRead
 	dirty   dirtyKeys
-	// readsMayMove is set by whatever may release a waiting read.
-	readsMayMove bool
 
 	lastQuestion uint64 // IDs never repeat within an incarnation (R3)
 	lastAnswer   uint64

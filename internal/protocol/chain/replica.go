@@ -39,6 +39,8 @@ type Host interface {
 	// Send may lose, delay, repeat or reorder the message. It must not keep
 	// m.Entries, though it may keep what they point to.
 	Send(node string, m Message)
+	// Link returns the way to a node, which the replica may keep.
+	Link(node string) Link
 
 	// Append logs the entries, replacing any from the first one's Seq on, and
 	// then calls Synced with the ticket, which identifies this append and has nothing
@@ -121,20 +123,9 @@ type Config struct {
 
 // Replica is not safe for concurrent use, but its Gate is.
 type Replica struct {
-	host       Host
-	chain      view.ChainID
-	node       string
-	standstill Standstill
-	// now never goes back, even if events arrive with their times out of order.
-	now Time
-	// blockedSince is when the chain stopped being able to commit, or never.
-	blockedSince Time
-	// patience is how long a request may wait for a chain in trouble.
-	patience Time
-	// movedAt is when the chain last did work that requests may be waiting for, and movedTo was the commit point then.
-	movedAt      Time
-	movedTo      view.Seq
-	answersGiven uint64
+	gate  Gate
+	host  Host
+	chain view.ChainID
 	// steady says that the chain could commit when advance last looked.
 	steady bool
 	// resting says that the replica has asked for no more ticks.
@@ -143,31 +134,49 @@ type Replica struct {
 	sealed bool
 	// sealUnknown says that the replica is sealed because damage hides whether it should be (D1).
 	sealUnknown bool
-
-	// lastStep is no less than the newest entry that is a step of a move, and tapped says that Tap has a function.
-	lastStep view.Seq
-	tapped   bool
-
+	// tapped says that Tap has a function.
+	tapped bool
 	// dutiesDue is set by a tick and by an applied entry. Other events are many, and would find no more work.
 	dutiesDue bool
-	micros    micros
+	// readsMayMove is set by whatever may release a waiting read.
+	readsMayMove bool
+	// replacing is set while the Host replaces or drops the data, or sets it aside.
+	replacing bool
+	// now never goes back, even if events arrive with their times out of order.
+	now Time
+	// movedAt is when the chain last did work that requests may be waiting for, and movedTo was the commit point then.
+	movedAt Time
+	movedTo view.Seq
+	// lastStep is no less than the newest entry that is a step of a move.
+	lastStep view.Seq
 
-	log  log
-	gate *Gate
 	membership
-	leases
+	log log
 	replication
-	writes
-	reads
-	answers
 
-	// The flow of writes needs the fields above on every member. See PrefetchFields.
+	// Entries and marks need the fields above. A sync or a commit needs these too. See PrefetchFields.
+	forCommits struct{}
+	standstill Standstill
+	answers
+	reads
+	writes
+
 	seldomUsed struct{}
-	settings   view.Settings
-	duties     []duty // none unless it is the head
-	clock      *timeofday.Clock
-	pairs      *Pairs
-	roundTrip  func(node string) Time
+	node       string
+	// blockedSince is when the chain stopped being able to commit, or never.
+	blockedSince Time
+	// patience is how long a request may wait for a chain in trouble.
+	patience     Time
+	answersGiven uint64
+	micros       micros
+	lastWant     want
+	leases
+	history
+	settings  view.Settings
+	duties    []duty // none unless it is the head
+	clock     *timeofday.Clock
+	pairs     *Pairs
+	roundTrip func(node string) Time
 	majority
 	newDuties   func() []Duty
 	reported    summary
@@ -181,7 +190,7 @@ type Replica struct {
 // New starts a replica as a new incarnation, which is in no view (C2).
 func New(config Config, host Host) *Replica {
 	r := &Replica{host: host, chain: config.Chain, node: config.Node, settings: config.Settings, blockedSince: never}
-	r.standstill, r.newDuties, r.gate = config.Standstill, config.Duties, new(Gate)
+	r.standstill, r.newDuties = config.Standstill, config.Duties
 	r.log.reset(config.Applied)
 	r.log.add(config.Unapplied)
 	r.log.synced = r.log.last().Seq
@@ -215,7 +224,7 @@ func (r *Replica) Configure(settings view.Settings) {
 func (r *Replica) Settings() view.Settings { return r.settings }
 
 // Gate returns the part of the replica that clean reads use.
-func (r *Replica) Gate() *Gate { return r.gate }
+func (r *Replica) Gate() *Gate { return &r.gate }
 
 // Tick lets time pass. It must follow each Pairs.Tick that names the chain, and returns when the replica wants the
 // next of those. It wants one within TickEvery of calling Host.Changed, too. Extra ones do no harm.
@@ -313,8 +322,8 @@ func (r *Replica) fromMate(sender *mate, m *Message) {
 	case Append:
 		r.onAppend(sender, m)
 	case Mark:
-		if r.view.Star {
-			r.gather(sender, m.Mark)
+		if r.stream.IsStar() {
+			r.stream.Gather(sender.index, m.Mark)
 		}
 	case Want:
 		r.onWant(sender, m)

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,8 +14,8 @@ import (
 // Agenda has the replicas of one node that want a Tick. It is safe for concurrent use.
 type Agenda struct {
 	mu        sync.Mutex
-	awake     map[view.ChainID]struct{}
-	resting   map[view.ChainID]Time // until when
+	awake     []view.ChainID        // may have repeats
+	resting   map[view.ChainID]Time // until when; a write wakes its replica, and leaves this to the next Tick
 	nextAlarm Time                  // no later than any of those
 	restedIn  surroundings
 }
@@ -33,21 +32,16 @@ func millis(t kv.Timestamp) Time { return Time(t) * time.Millisecond }
 func (a *Agenda) Wake(id view.ChainID) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.wake(id)
-}
-
-func (a *Agenda) wake(id view.ChainID) {
-	if a.awake == nil {
-		a.awake, a.resting = map[view.ChainID]struct{}{}, map[view.ChainID]Time{}
-	}
-	a.awake[id] = struct{}{}
-	delete(a.resting, id)
+	a.awake = append(a.awake, id)
 }
 
 // rest undoes no Wake, since the replica may not have seen the reason for it yet.
 func (a *Agenda) rest(id view.ChainID, until Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.resting == nil {
+		a.resting = map[view.ChainID]Time{}
+	}
 	a.resting[id], a.nextAlarm = until, min(a.nextAlarm, until)
 }
 
@@ -65,14 +59,16 @@ func (a *Agenda) take(now Time, s surroundings) []view.ChainID {
 		a.nextAlarm = never
 		for id, until := range a.resting {
 			if upTo >= until {
-				a.wake(id)
+				a.awake = append(a.awake, id)
+				delete(a.resting, id)
 			} else {
 				a.nextAlarm = min(a.nextAlarm, until)
 			}
 		}
 	}
-	due := slices.Sorted(maps.Keys(a.awake))
-	clear(a.awake)
+	slices.Sort(a.awake)
+	due := slices.Clone(slices.Compact(a.awake))
+	a.awake = a.awake[:0]
 	return due
 }
 

@@ -18,6 +18,10 @@ type membership struct {
 	// opened is the newest view that this incarnation has seen open, and openedAt when.
 	opened   view.Number
 	openedAt Time
+}
+
+// history is what the newest map says of the chain's past.
+type history struct {
 	// halted says that the chain has two histories, or may have, and so serves no client (C5).
 	halted bool
 	// past and fallback are from the newest map. The replica may know later views than that does.
@@ -29,7 +33,9 @@ type membership struct {
 type mate struct {
 	view.Member
 	knowsView view.Number
-	progress
+	index     int // among the mates
+	// stranded is set if it lacks entries that this member, which feeds it, no longer keeps.
+	stranded bool
 	// It has said that it holds every committed write of view holdsIn, when asked at holdsAsOf (C7).
 	holdsIn   view.Number
 	holdsAsOf Time
@@ -44,7 +50,7 @@ func (r *Replica) sizes() view.Sizes { return r.settings.SizesOf(r.view) }
 
 func (r *Replica) isMember() bool { return r.place >= 0 }
 func (r *Replica) isHead() bool   { return r.place == 0 }
-func (r *Replica) isTail() bool   { return r.isMember() && r.place == len(r.view.Members)-1 }
+func (r *Replica) isTail() bool   { return r.stream.IsTail() }
 func (r *Replica) isOpen() bool   { return r.marker > 0 && r.log.committed >= r.marker }
 
 // Proven reports whether this is a member that holds every committed write, in
@@ -129,6 +135,7 @@ func (r *Replica) enter(v *view.View, place int) {
 	if wasProvisional {
 		r.log.committed = r.log.applied.Seq // V6: the next head need not hold what committed here.
 	}
+	r.startReplication()
 	if r.since() != since || wasProvisional {
 		r.gate.close(r.log.applied.Seq)
 		r.restartReads() // R5
@@ -141,7 +148,6 @@ func (r *Replica) enter(v *view.View, place int) {
 	if r.isHead() != wasHead {
 		r.changeHead()
 	}
-	r.replication = replication{matched: r.log.committed}
 	r.answers, r.level = answers{}, false
 	r.forgetAnswers()
 	if r.isShort() {
@@ -168,7 +174,7 @@ func (r *Replica) meetMates() {
 		if known := r.mate(member.Node, member.Incarnation); known != nil {
 			next = *known
 		}
-		next.Member, next.progress = member, progress{}
+		next.Member, next.index, next.stranded = member, len(mates), false
 		next.Node = unique.Make(next.Node).Value() // Every message reads it. One copy for all chains stays in the processor's cache.
 		mates = append(mates, next)
 	}
@@ -210,7 +216,8 @@ func (r *Replica) noteMarker() {
 	}
 	for _, e := range r.log.entries {
 		if e.View == r.view.Number {
-			r.marker, r.sent = e.Seq, e.Seq-1
+			r.marker = e.Seq
+			r.stream.NoteSent(e.Seq - 1)
 			return
 		}
 	}
@@ -222,7 +229,7 @@ func (r *Replica) learnCommit(point view.Seq) {
 		return
 	}
 	r.log.committed = min(point, r.log.last().Seq)
-	if r.opened < r.view.Number {
+	if r.opened < r.stream.View() {
 		r.opened, r.openedAt = r.view.Number, r.now
 		r.openGate()
 		r.host.Changed()
