@@ -16,51 +16,54 @@ import (
 // Applying is mostly waiting for memory: for the chain, then for each key's slot, and then for its item.
 // Ahead takes each of those steps for all the entries together. The zero Ahead is empty.
 type Ahead struct {
-	chains []aheadChain
-	probes []cache.Probe
+	chains  []aheadChain
+	effects []kv.Batch
+	probes  []cache.Probe
 }
 
 type aheadChain struct {
 	*Chain
-	upTo  view.Seq
-	bytes int // of its entries
+	upTo    view.Seq
+	entries int // in Ahead.effects
+	bytes   int // of those
 }
 
 const (
-	// maxKeysAhead of one chain, with their items, fit in a core's cache many times over.
-	maxKeysAhead = 24
-	// maxOpsAhead bounds the work for an entry that changes many fields of one key.
-	maxOpsAhead = 4 * maxKeysAhead
+	// maxEntriesAhead of one chain, with their items, fit in a core's cache many times over.
+	maxEntriesAhead = 12
+	// maxOpsAhead bounds the work for a chain whose entries change many keys, or many fields of one.
+	maxOpsAhead = 96
 	// maxBytesAhead is how much of a run of bytes is asked for. The processor fetches the rest by itself.
 	maxBytesAhead = 1 << 10
 )
 
-// Add takes the first few of a chain's entries. It keeps their Effects until Fetch.
+// Add takes the first few of a chain's entries, and reads neither them nor the chain. It keeps their Effects until Fetch.
 func (a *Ahead) Add(c *Chain, entries []kv.Entry) {
-	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(c)), unsafe.Offsetof(c.frozen)))
-	for _, e := range entries[:min(len(entries), maxKeysAhead/2)] {
-		prefetch.Bytes(e.Effects[:min(len(e.Effects), maxBytesAhead)])
-	}
-	prefetch.Value(c.feed)
-	chain, lastProbe, ops := aheadChain{Chain: c}, len(a.probes)+maxKeysAhead, 0
-	var last []byte // The ops of one key tend to come in a row.
-	for i := 0; i < len(entries) && len(a.probes) < lastProbe && ops < maxOpsAhead; i++ {
-		chain.upTo, chain.bytes = entries[i].Seq, chain.bytes+len(entries[i].Effects)
-		for op := range entries[i].Effects.Ops() {
-			if ops++; ops > maxOpsAhead {
-				break
-			}
-			if engine.HasRecord(op.Key) && !bytes.Equal(op.Key, last) {
-				last, a.probes = op.Key, append(a.probes, cache.Probe{})
-				c.store.small.Aim(&a.probes[len(a.probes)-1], c.id, op.Key)
-			}
-		}
+	c.prefetch()
+	chain := aheadChain{Chain: c, entries: min(len(entries), maxEntriesAhead)}
+	for i := range chain.entries {
+		effects := entries[i].Effects
+		prefetch.Bytes(effects[:min(len(effects), maxBytesAhead)])
+		a.effects = append(a.effects, effects)
+		chain.upTo, chain.bytes = entries[i].Seq, chain.bytes+len(effects)
 	}
 	a.chains = append(a.chains, chain)
 }
 
+// prefetch asks for the fields that applying an entry uses.
+func (c *Chain) prefetch() {
+	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(c)), unsafe.Offsetof(c.active)+unsafe.Offsetof(c.active.folded)))
+}
+
 // Fetch asks for the rest, and leaves the Ahead empty.
 func (a *Ahead) Fetch() {
+	effects := a.effects
+	for _, c := range a.chains {
+		prefetch.Line(c.feed)
+		prefetch.Value(c.log)
+		a.aim(c.Chain, effects[:c.entries])
+		effects = effects[c.entries:]
+	}
 	for _, c := range a.chains {
 		c.feed.Prefetch()
 		if c.mu.TryLock() {
@@ -73,6 +76,24 @@ func (a *Ahead) Fetch() {
 	for i := range a.probes {
 		a.probes[i].Fetch()
 	}
+	clear(a.effects)
 	clear(a.probes)
-	a.chains, a.probes = a.chains[:0], a.probes[:0]
+	a.chains, a.effects, a.probes = a.chains[:0], a.effects[:0], a.probes[:0]
+}
+
+// aim asks for the slots of the keys that some of a chain's entries change.
+func (a *Ahead) aim(c *Chain, entries []kv.Batch) {
+	var last []byte // The ops of one key tend to come in a row.
+	ops := 0
+	for _, effects := range entries {
+		for op := range effects.Ops() {
+			if ops++; ops > maxOpsAhead {
+				return
+			}
+			if engine.HasRecord(op.Key) && !bytes.Equal(op.Key, last) {
+				last, a.probes = op.Key, append(a.probes, cache.Probe{})
+				c.store.small.Aim(&a.probes[len(a.probes)-1], c.id, op.Key)
+			}
+		}
+	}
 }

@@ -18,14 +18,15 @@ import (
 func (c *Chain) Apply(entries []kv.Entry) {
 	s := scratches.Get().(*scratch)
 	defer s.release()
+	var after followUp
 	for i, e := range entries {
 		if uint64(e.Seq) > c.fetchedUpTo.Load() {
 			s.ahead.Add(c, entries[i:])
 			s.ahead.Fetch()
 		}
-		digestsWait := c.apply(e, s)
+		after = c.apply(e, s)
 		c.log.SetApplied(e.Seq)
-		if digestsWait {
+		if after.digests {
 			c.serveDigests()
 		}
 	}
@@ -33,18 +34,22 @@ func (c *Chain) Apply(entries []kv.Entry) {
 	if !c.store.changedSinceSweep.Load() {
 		c.store.changedSinceSweep.Store(true)
 	}
-	c.maybeWriteBack()
+	if after.writeBack {
+		c.maybeWriteBack()
+	}
 }
 
-// apply takes mu for one key at a time. An entry of 8 MiB takes a second,
+// followUp is what an applied entry has made due.
+type followUp struct{ digests, writeBack bool }
+
+// apply takes mu once for an entry of few ops, and otherwise for one key at a time. An entry of 8 MiB takes a second,
 // and a head that reads meanwhile does so under its replica's lock.
-func (c *Chain) apply(e kv.Entry, s *scratch) (digestsWait bool) {
+func (c *Chain) apply(e kv.Entry, s *scratch) followUp {
 	c.applying.Lock()
 	defer c.applying.Unlock()
 	if e.Seq != c.applied.Seq+1 {
 		panic(fmt.Sprintf("store: chain %d applies entry %d after %d", c.id, e.Seq, c.applied.Seq))
 	}
-	defer s.dropOps()
 	var forgotten []byte
 	var refs []blob.Ref
 	for op := range e.Effects.Ops() {
@@ -67,23 +72,60 @@ func (c *Chain) apply(e kv.Entry, s *scratch) (digestsWait bool) {
 	c.feed.Add(e, refs)
 	c.midEntry.Store(true)
 	defer c.midEntry.Store(false)
-	for key, delta := range record.Deltas(&s.delta, s.ops) {
-		c.mu.Lock()
-		c.applyTo(key, delta, s)
-		c.mu.Unlock()
+	if len(s.ops) > fewOps {
+		for key, delta := range record.Deltas(&s.delta, s.ops) {
+			c.mu.Lock()
+			c.applyTo(key, delta, s)
+			c.mu.Unlock()
+		}
 	}
 
-	// The keys that a Forget may remove change in one step with it.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if forgotten != nil {
+	if len(s.ops) <= fewOps {
+		c.applyOps(s.ops, s)
+	}
+	if forgotten != nil { // The keys that a Forget may remove change in one step with it.
 		c.active.forget(forgotten)
 	}
-	for key, delta := range record.Deltas(&s.delta, s.timed) {
-		c.applyTo(key, delta, s)
-	}
+	c.applyOps(s.timed, s)
+	s.dropOps()
 	c.applied = e.Position
-	return len(c.digests) > 0
+	return followUp{digests: len(c.digests) > 0, writeBack: c.hasItsShare()}
+}
+
+// fewOps are more than a purchase has.
+const fewOps = 8
+
+// applyOps needs mu. Most of an entry's ops are alone on their keys, and those need no sorting.
+func (c *Chain) applyOps(ops []kv.Op, s *scratch) {
+	if len(ops) <= fewOps {
+		shared := 0 // so many ops, now at the front, are left for the sort
+		for i := range ops {
+			if op := &ops[i]; op.Kind == kv.Put && !hasKey(ops[:shared], op.Key) && !hasKey(ops[i+1:], op.Key) {
+				s.delta = append(s.delta[:0], record.NewDelta()...).Add(op.Field, op.Value)
+				c.applyTo(op.Key, s.delta, s)
+			} else {
+				ops[shared] = *op
+				shared++
+			}
+		}
+		ops = ops[:shared]
+	}
+	if len(ops) > 0 {
+		for key, delta := range record.Deltas(&s.delta, ops) {
+			c.applyTo(key, delta, s)
+		}
+	}
+}
+
+func hasKey(ops []kv.Op, key []byte) bool {
+	for i := range ops {
+		if string(ops[i].Key) == string(key) {
+			return true
+		}
+	}
+	return false
 }
 
 // applyTo does not keep the delta.

@@ -62,10 +62,11 @@ func BenchmarkPeak(b *testing.B) {
 // BenchmarkCold times a replica's write and a read by themselves, as a busy node meets them: its other work has pushed
 // the state of the chain out of the processor's caches. An iteration is one round of the peak. Run it with -players 100000 -save 256.
 func BenchmarkCold(b *testing.B) {
-	const writes, reads = 60, 300
+	const writes, together, reads = 60, 15, 300
 	n := newBenchNode(b, 400)
 	p, otherWork := newPlayers(*playersFlag, len(n.chains), *itemsFlag), make([]byte, 64<<20)
 	var applying, reading time.Duration
+	var ahead Ahead
 	start := time.Now()
 	for round := 0; b.Loop(); round++ {
 		var chains []*benchChain
@@ -82,8 +83,14 @@ func BenchmarkCold(b *testing.B) {
 			otherWork[i]++
 		}
 		began := time.Now()
-		for i, c := range chains {
-			c.Apply(entries[i : i+1])
+		for first := 0; first < writes; first += together {
+			for i := first; i < first+together; i++ {
+				ahead.Add(chains[i].Chain, entries[i:i+1])
+			}
+			ahead.Fetch()
+			for i := first; i < first+together; i++ {
+				chains[i].Apply(entries[i : i+1])
+			}
 		}
 		applied := time.Now()
 		for range reads {

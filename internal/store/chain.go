@@ -35,6 +35,24 @@ type Chain struct {
 	// loadUrgency is set by SetUrgency.
 	loadUrgency atomic.Int32
 
+	// Those that applying an entry needs come next: see Ahead.
+	log  *wal.Chain
+	feed *feed.Chain
+
+	// applying is held while an entry is applied, and by whoever must not see a part of one. It comes between
+	// writing and mu. Changing applied takes both this and mu.
+	applying sync.Mutex
+	// fetchedUpTo is the last entry that an Ahead has taken.
+	fetchedUpTo atomic.Uint64
+
+	// mu guards the fields from here to active, those from frozen on, and every change to the chain's keys in the caches.
+	// It is held only briefly, and never during I/O, since its callers may hold their replica's lock.
+	mu      sync.Mutex
+	applied view.Position
+	digests []*digestRequest
+	early   float64 // how far before its share of changes the next write-back starts
+	active  changes // since the last write-back began
+
 	valueBytes atomic.Int64 // in blob files: what the last sweep found, and all that has been put since
 
 	beingMended atomic.Bool
@@ -46,8 +64,6 @@ type Chain struct {
 	// keeping is held throughout KeepDisputed.
 	keeping sync.Mutex
 
-	log  *wal.Chain
-	feed *feed.Chain
 	sure view.Position // see Sure
 	scar atomic.Pointer[lineage.Scar]
 
@@ -58,20 +74,8 @@ type Chain struct {
 	completeButForHoles bool
 	toLoad              *loadList // nil for all small keys
 
-	// applying is held while an entry is applied, and by whoever must not see a part of one. It comes between
-	// writing and mu. Changing applied takes both this and mu.
-	applying sync.Mutex
-	// fetchedUpTo is the last entry that an Ahead has taken.
-	fetchedUpTo atomic.Uint64
-
-	// mu guards the rest, and every change to the chain's keys in the caches. It is held only briefly,
-	// and never during I/O, since its callers may hold their replica's lock.
-	mu      sync.Mutex
-	applied view.Position
-	digests []*digestRequest
-	early   float64 // how far before its share of changes the next write-back starts
-	active  changes // since the last write-back began
-	frozen  changes // those that the present write-back has not finished with
+	// mu guards these too.
+	frozen changes // those that the present write-back has not finished with
 	// epoch counts the times that changes were frozen or left for the tables. What was
 	// read from the tables fits together with the changes only within one epoch.
 	epoch uint64

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"iter"
 	"maps"
 	"slices"
@@ -18,6 +17,10 @@ type changes struct {
 	counted int64 // those of them that are in writeBacks.bytes
 	due     bool  // a write-back is on its way
 
+	// newestID is the highest timeOf any key of kv.SpaceTimed in them. Nearly
+	// every request ID is newer, so the head's look for it needs no index.
+	newestID uint64
+
 	// They take effect in this order: forgotten, folded, recent.
 	recent recent
 	// folded has the net effect on each key that has been looked up, as of then.
@@ -29,10 +32,6 @@ type changes struct {
 	writtenUpTo []byte
 	// lookedUp has the keys that have been read since they were frozen.
 	lookedUp map[string]*frozenDelta
-
-	// newestID is the highest timeOf any key of kv.SpaceTimed in them. Nearly
-	// every request ID is newer, so the head's look for it needs no index.
-	newestID uint64
 
 	// enrolled has the keys that they may have made. See Chain.enrol.
 	enrolled enrolments
@@ -57,6 +56,8 @@ const (
 	copiesPerWrite = 16
 	// A delta of up to maxWalkedBytes takes about a microsecond to search without an index.
 	maxWalkedBytes = 4 << 10
+	// mergingRoom holds the merges of a hundred changes to one inventory.
+	mergingRoom = 8 << 10
 )
 
 // changeTo returns the change for a delta that leads to the whole record. The tables must not have
@@ -70,7 +71,10 @@ func changeTo(whole, delta record.Record) change {
 }
 
 // followedBy returns the net effect of the change and then the notes.
-func (ch change) followedBy(notes []note) change {
+func (ch change) followedBy(notes []note) change { return ch.followedIn(nil, notes) }
+
+// followedIn is followedBy. Unless room is nil, the delta may lie in it, after what that held.
+func (ch change) followedIn(room *[]byte, notes []note) change {
 	if len(notes) == 0 {
 		return ch
 	}
@@ -81,15 +85,21 @@ func (ch change) followedBy(notes []note) change {
 			whole, first = true, i
 		}
 	}
-	return change{delta: record.Merged(ch.delta, mergeNotes(notes[first:])), blind: blind, outgrown: ch.outgrown}
+	return change{delta: record.Merged(ch.delta, mergeNotes(room, notes[first:])), blind: blind, outgrown: ch.outgrown}
 }
 
 // mergeNotes merges by halves. One by one would take quadratic time for a key that keeps gaining fields.
-func mergeNotes(notes []note) record.Record {
+func mergeNotes(room *[]byte, notes []note) record.Record {
 	if len(notes) == 1 {
 		return notes[0].delta()
 	}
-	return record.Merged(mergeNotes(notes[:len(notes)/2]), mergeNotes(notes[len(notes)/2:]))
+	older, newer := mergeNotes(room, notes[:len(notes)/2]), mergeNotes(room, notes[len(notes)/2:])
+	if room == nil || len(older)+len(newer) > cap(*room)-len(*room) {
+		return record.Merged(older, newer)
+	}
+	merged := record.Merge((*room)[len(*room):], older, newer)
+	*room = (*room)[:len(*room)+len(merged)]
+	return slices.Clip(merged)
 }
 
 // cannotHave spares most request IDs a lookup, and leaves out the keys that have been written back.
@@ -135,11 +145,12 @@ func (ch *changes) forget(below []byte) {
 	}
 }
 
-// inOrder yields the net effect on each key. For frozen changes it needs no lock.
+// inOrder yields the net effect on each key, whose delta is valid until the next. For frozen changes it needs no lock.
 func (ch *changes) inOrder() iter.Seq2[[]byte, change] {
 	return func(yield func([]byte, change) bool) {
 		folded, places := slices.Sorted(maps.Keys(ch.folded)), ch.recent.sorted()
 		var notes []note
+		room := make([]byte, 0, min(len(ch.recent.notes), mergingRoom))
 		for len(folded)+len(places) > 0 {
 			var key []byte
 			var earlier change
@@ -156,7 +167,8 @@ func (ch *changes) inOrder() iter.Seq2[[]byte, change] {
 				}
 				notes = append(notes, n)
 			}
-			if !yield(key, earlier.followedBy(notes)) {
+			room = room[:0]
+			if !yield(key, earlier.followedIn(&room, notes)) {
 				return
 			}
 		}
@@ -216,11 +228,7 @@ func (c *Chain) activeDeltaOf(key []byte) record.Indexed {
 }
 
 // timeOf returns the start of a key of kv.SpaceTimed, as a number.
-func timeOf(key []byte) uint64 {
-	var start [8]byte
-	copy(start[:], key[1:])
-	return binary.BigEndian.Uint64(start[:])
-}
+func timeOf(key []byte) uint64 { return firstEight(key[1:]) }
 
 // addRecent copies a change to a key.
 func (c *Chain) addRecent(state byte, key []byte, delta record.Record) {

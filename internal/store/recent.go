@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/record"
 )
 
@@ -136,13 +137,19 @@ type sortedNote struct {
 
 // sorted returns the notes that are not finished, by key and then by age. It leaves the index alone.
 func (r *recent) sorted() []sortedNote {
-	places := make([]sortedNote, 0, r.count)
+	// Users' keys and request IDs differ in other digits, so each kind takes fewer passes by itself.
+	places, spare := make([]sortedNote, r.count), make([]sortedNote, r.count)
+	others, ids := places[:0], spare[:0]
 	for offset, n := range r.all() {
-		var start [8]byte
-		copy(start[:], n.key())
-		places = append(places, sortedNote{binary.BigEndian.Uint64(start[:]), offset})
+		if place := (sortedNote{firstEight(n.key()), offset}); n.key()[0] >= kv.SpaceTimed {
+			ids = append(ids, place)
+		} else {
+			others = append(others, place)
+		}
 	}
-	places = sortByStart(places)
+	places = append(others, ids...)
+	sortByStart(places[:len(others)], spare)
+	sortByStart(places[len(others):], spare)
 	for rest := places; len(rest) > 1; {
 		n := 1
 		for n < len(rest) && rest[n].start == rest[0].start {
@@ -158,24 +165,40 @@ func (r *recent) sorted() []sortedNote {
 	return places
 }
 
+// firstEight returns the first eight bytes of a key, padded with zeros, as a number.
+func firstEight(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	var start [8]byte
+	copy(start[:], key)
+	return binary.BigEndian.Uint64(start[:])
+}
+
 // sortByStart is a stable radix sort. Keys start with hashes, so a sort by comparisons would guess half of its branches wrong.
-func sortByStart(notes []sortedNote) []sortedNote {
-	spare := make([]sortedNote, len(notes))
-	for shift := uint(0); shift < 64; shift += 8 {
+func sortByStart(notes, spare []sortedNote) {
+	var differing uint64
+	for _, n := range notes {
+		differing |= n.start ^ notes[0].start
+	}
+	from, to := notes, spare[:len(notes)]
+	for differing != 0 {
+		shift := uint(bits.TrailingZeros64(differing)) % 64
+		differing &^= 0xff << shift
 		var next [256]int32
-		for _, n := range notes {
+		for _, n := range from {
 			next[byte(n.start>>shift)]++
 		}
 		sum := int32(0)
 		for digit, count := range &next {
 			next[digit], sum = sum, sum+count
 		}
-		for _, n := range notes {
+		for _, n := range from {
 			place := &next[byte(n.start>>shift)]
-			spare[*place] = n
+			to[*place] = n
 			*place++
 		}
-		notes, spare = spare, notes
+		from, to = to, from
 	}
-	return notes
+	copy(notes, from)
 }

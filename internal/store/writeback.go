@@ -52,15 +52,18 @@ func (s *Store) overdueChanges() int64 {
 	return max(s.writeBacks.bytes.Load()-maxChangeBytes, 0)
 }
 
-// maybeWriteBack starts a write-back once the chain has about its share of changes.
+// hasItsShare reports whether the chain has about its share of changes, and no write-back on its way. It needs mu.
+func (c *Chain) hasItsShare() bool {
+	share := c.store.changeShare()
+	return !c.active.due && c.active.bytes >= share-int64(c.early*float64(share/2))
+}
+
+// maybeWriteBack starts a write-back once the chain has its share of changes.
 func (c *Chain) maybeWriteBack() {
-	w, share := &c.store.writeBacks, c.store.changeShare()
+	w := &c.store.writeBacks
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.active.due || c.active.bytes < share-int64(c.early*float64(share/2)) {
-		return
-	}
-	if c.store.loading.Load() && !c.Warm() && !c.mustWriteBackCold() {
+	if !c.hasItsShare() || c.store.loading.Load() && !c.Warm() && !c.mustWriteBackCold() {
 		return
 	}
 	// Chains that started together must not go on writing back together.
@@ -174,6 +177,7 @@ func (w *writeBack) write(key []byte, ch change) {
 			stored = record.Stub
 		}
 	default:
+		ch.delta = bytes.Clone(ch.delta) // It may be kept until the commit.
 		stored = w.writeUnknown(key, ch)
 	}
 	w.wrote(key, stored)

@@ -18,11 +18,11 @@ func WithRunningTime(ran time.Duration, effects Batch) (all Batch) {
 
 // RunningTimeIn returns what WithRunningTime was given, or 0. The rows that a restore brings do not count, since they never come first.
 func RunningTimeIn(effects Batch) time.Duration {
-	for first := range effects.Ops() {
-		if first.Kind == Put && bytes.Equal(first.Key, runningKey) && len(first.Value) == 8 {
-			return time.Duration(binary.BigEndian.Uint64(first.Value))
-		}
-		break
+	if len(effects) == 0 || Kind(effects[0]) != Put || int(effects[1]) != len(runningKey) { // Every replica asks this of every entry.
+		return 0
+	}
+	if first := effects.First(); bytes.Equal(first.Key, runningKey) && len(first.Value) == 8 {
+		return time.Duration(binary.BigEndian.Uint64(first.Value))
 	}
 	return 0
 }

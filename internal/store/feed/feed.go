@@ -23,6 +23,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -272,15 +273,19 @@ func (s *Store) writeQueue() {
 
 // block is some entries in a row. Its chain's mu guards it.
 type block struct {
-	chain      view.ChainID
-	generation uint64 // see disk.Checkpoint
-	prev       view.Position
-	last       view.Seq
-	lastView   view.Number
+	// The fields that adding an entry changes come first: see Chain.Prefetch.
+	entries  []kv.Entry // until it has been written, or once it lingers with no file; they are only ever appended to
+	bytes    int        // of those
+	last     view.Seq
+	lastView view.Number
 	// stored is the node's running time when the last entry was added.
 	stored time.Duration
 	// ran is the chain's running time that the last entry logs, if it does. Such an entry ends its block.
 	ran time.Duration
+
+	chain      view.ChainID
+	generation uint64 // see disk.Checkpoint
+	prev       view.Position
 	// dated is the time of day that stored stands for, in a block that was found with no stamp.
 	dated kv.Timestamp
 	// made is the date of its newest entry, in a block of a copy. Otherwise it is 0.
@@ -288,10 +293,8 @@ type block struct {
 	// mayLinger says that this process has applied the block's entries, so that it knows their age.
 	mayLinger bool
 
-	entries []kv.Entry  // until it has been written, or once it lingers with no file; they are only ever appended to
-	bytes   int         // of those
-	refs    []reference // for their values that are blob.Wanted, in order; none in a Copy
-	place   place       // from then on
+	refs  []reference // for the entries' values that are blob.Wanted, in order; none in a Copy
+	place place       // once it has been written
 }
 
 func (b *block) add(e kv.Entry, now time.Duration) {
@@ -314,25 +317,27 @@ func upTo(blocks []*block, seq view.Seq) []*block { return blocks[:search(blocks
 // Chain is one chain's feed.
 type Chain struct {
 	store *Store
-	id    view.ChainID
 
-	mu         sync.Mutex // never held during I/O
+	// mu guards all but store and id, and is never held during I/O. What Add needs lies in one line of memory with it.
+	mu        sync.Mutex
+	open      *block        // the last of the blocks, if it takes more entries
+	openSince time.Duration // the node's running time at its first entry
+	next      *kv.Entry     // the open block's next place, if it has one, so that Prefetch need not wait for the block
+	expired   view.Position // the last entry that has
+
+	id         view.ChainID
 	generation uint64
-	blocks     []*block      // in order, perhaps with gaps
-	open       *block        // the last of those, if it takes more entries
-	openSince  time.Duration // the node's running time at its first entry
-	expired    view.Position // the last entry that has
-	lingering  []*block      // the last that have expired, in order
-	room       []kv.Entry    // that is left in the open block, so that Prefetch need not wait for the block
-	lastCount  int           // of the entries in the block before
+	blocks     []*block // in order, perhaps with gaps
+	lingering  []*block // the last that have expired, in order
+	lastCount  int      // of the entries in the block before the open one
 }
 
 // Prefetch asks for the memory that Add will need.
 func (c *Chain) Prefetch() {
 	if c.mu.TryLock() {
-		if cap(c.room) > 0 {
-			prefetch.Value(c.open)
-			prefetch.Value(&c.room[:1][0])
+		if c.open != nil {
+			prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(c.open)), unsafe.Offsetof(c.open.chain)))
+			prefetch.Value(c.next)
 		}
 		c.mu.Unlock()
 	}
@@ -361,7 +366,10 @@ func (c *Chain) Add(e kv.Entry, refs []blob.Ref) {
 		c.open.refs = append(c.open.refs, reference{e.Seq, ref})
 	}
 	c.open.add(e, now)
-	c.room = c.open.entries[len(c.open.entries):]
+	c.next = nil
+	if room := c.open.entries[len(c.open.entries):]; cap(room) > 0 {
+		c.next = &room[:1][0]
+	}
 	if c.open.ran > 0 {
 		c.seal()
 		c.expireByLog()
@@ -382,7 +390,7 @@ func (c *Chain) seal() {
 	if c.open != nil {
 		c.lastCount = len(c.open.entries)
 		c.store.enqueue(c.open)
-		c.open, c.room = nil, nil
+		c.open, c.next = nil, nil
 	}
 }
 
