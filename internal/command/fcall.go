@@ -147,6 +147,8 @@ func (c call) unrunnable() error {
 func (t *txn) unrunnable() error {
 	if t.lacksSource {
 		return ErrNoScript
+	} else if !t.hasScript() {
+		return nil
 	}
 	if i := slices.IndexFunc(t.steps, func(s step) bool { return s.unrunnable() != nil }); i >= 0 {
 		return fmt.Errorf("%w (step %d)", t.steps[i].unrunnable(), i+1)

@@ -60,7 +60,7 @@ func (r receipt) keptToItsKeys() bool {
 // fingerprintSteps follows the digest, which serves for functions, since they go by their names in both.
 func (r *Request) fingerprintSteps() {
 	t := &r.txn
-	t.lacksSource = slices.ContainsFunc(t.steps, func(s step) bool { return s.names == bySHA })
+	t.lacksSource = r.txn.hasScript() && slices.ContainsFunc(t.steps, func(s step) bool { return s.names == bySHA })
 	sum := t.digest
 	if t.lacksSource || len(r.sources) > 0 {
 		sum = r.digestSteps(call.withSHA)

@@ -117,17 +117,18 @@ func appendKey(out []byte, slot view.Slot, name []byte) []byte {
 }
 
 func appendTaggedKey(out []byte, slot view.Slot, tag, name []byte) []byte {
-	first, last := CursorAt(slot), CursorAt(slot+1)-1
-	if tag != nil {
-		first, last = tagPlaces(slot, tag)
-	}
-	return append(appendKeyPlace(out, first|xxhash.Sum64(name)>>(64-keyHashBits)&(last-first)), name...)
+	hashed := lastTag{name: tag, hash: xxhash.Sum64(tag), slot: slot}
+	return hashed.appendKey(out, name)
 }
 
 // tagPlaces returns the range that holds all the keys with a tag.
 func tagPlaces(slot view.Slot, tag []byte) (first, last uint64) {
+	return placesOfTagHash(slot, xxhash.Sum64(tag))
+}
+
+func placesOfTagHash(slot view.Slot, hash uint64) (first, last uint64) {
 	const nameHashBits = keyHashBits - tagHashBits
-	first = CursorAt(slot) | xxhash.Sum64(tag)>>(64-tagHashBits)<<nameHashBits
+	first = CursorAt(slot) | hash>>(64-tagHashBits)<<nameHashBits
 	return first, first + 1<<nameHashBits - 1
 }
 

@@ -198,31 +198,35 @@ func (r receipt) reply() result {
 // section. What it hashes is part of the disk format: were it to change, a retry
 // across an upgrade would get IDREUSED.
 func (r *Request) digestSteps(spell func(call) (name string, args [][]byte)) digest {
-	if r.hasher == nil {
-		r.hasher = sha256.New()
+	// Each write to a hash costs as much as a block of it, so short words are gathered first.
+	const shortWord = 128
+	hasher, pending := sha256.New(), make([]byte, 0, 1<<10)
+	add := func(word []byte) {
+		if len(word) <= shortWord && len(pending)+len(word) <= cap(pending) {
+			pending = append(pending, word...)
+			return
+		}
+		hasher.Write(pending)
+		hasher.Write(word)
+		pending = pending[:0]
 	}
-	r.hasher.Reset()
-	// The arena's free end holds each step's names and lengths, and then the sum.
-	end := len(r.arena)
 	for i := range r.txn.steps {
 		s := &r.txn.steps[i]
 		name, args := spell(s.call)
-		r.arena = append(append(r.arena, s.require.op...), ' ')
-		r.arena = append(append(r.arena, name...), ' ')
-		r.arena = binary.AppendUvarint(r.arena, uint64(len(s.require.operand)))
-		r.arena = binary.AppendUvarint(r.arena, uint64(len(args)))
+		pending = append(append(pending, s.require.op...), ' ')
+		pending = append(append(pending, name...), ' ')
+		pending = binary.AppendUvarint(pending, uint64(len(s.require.operand)))
+		pending = binary.AppendUvarint(pending, uint64(len(args)))
 		for _, arg := range args {
-			r.arena = binary.AppendUvarint(r.arena, uint64(len(arg)))
+			pending = binary.AppendUvarint(pending, uint64(len(arg)))
 		}
-		r.hasher.Write(r.arena[end:])
-		r.hasher.Write(s.require.operand)
+		add(s.require.operand)
 		for _, arg := range args {
-			r.hasher.Write(arg)
+			add(arg)
 		}
-		r.arena = r.arena[:end]
 	}
-	r.arena = r.hasher.Sum(r.arena)
-	return digest(r.arena[end:])
+	hasher.Write(pending)
+	return digest(hasher.Sum(pending[:0]))
 }
 
 func appendReceiptKey(out []byte, slot view.Slot, id []byte) []byte {

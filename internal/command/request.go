@@ -7,7 +7,6 @@
 package command
 
 import (
-	"hash"
 	"math/rand/v2"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
@@ -24,6 +23,7 @@ type Request struct {
 	excused   bool     // it has been put off for visiting too many members: see runWhenOverdue
 	keys      [][]byte // kv keys, which point into arena
 	arena     []byte
+	tag       lastTag
 	words     int
 	user      *acl.User
 
@@ -42,7 +42,6 @@ type Request struct {
 	putOff  error
 	overdue bool         // see Overdue
 	sentBy  kv.Timestamp // see SentBy; 0 if it is not known
-	hasher  hash.Hash
 }
 
 // call is a command with its arguments, the name left out.
@@ -69,7 +68,7 @@ func (r *Request) Parse(args [][]byte) error {
 
 	r.words, r.body, r.sink, r.excused, r.seed = len(args), nil, nil, false, rand.Uint64()
 	r.slot, r.sources, r.hasScript = 0, r.sources[:0], false // A script may have no key.
-	r.user, r.unbound, r.sentBy = nil, false, 0
+	r.user, r.unbound, r.sentBy, r.tag = nil, false, 0, lastTag{}
 	size := 0
 	for _, arg := range args {
 		size += len(arg)
@@ -139,8 +138,8 @@ func (r *Request) addKey(name []byte) error {
 	if len(name) > MaxKey {
 		return errKeyTooLong
 	}
-	slot, tag := view.SlotAndTagOf(name)
-	if len(r.keys) > 0 && slot != r.slot {
+	r.tag.moveTo(name)
+	if len(r.keys) > 0 && r.tag.slot != r.slot {
 		return errCrossSlot
 	}
 	if size := keyPrefixLen + len(name); cap(r.arena)-len(r.arena) < size {
@@ -148,7 +147,7 @@ func (r *Request) addKey(name []byte) error {
 		r.arena = make([]byte, 0, max(size, min(2*cap(r.arena), 2*maxKeptArena)))
 	}
 	start := len(r.arena)
-	r.slot, r.arena = slot, appendTaggedKey(r.arena, slot, tag, name)
+	r.slot, r.arena = r.tag.slot, r.tag.appendKey(r.arena, name)
 	r.keys = append(r.keys, r.arena[start:])
 	return nil
 }

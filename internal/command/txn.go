@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 )
 
 // txn is a parsed TXN.
@@ -54,6 +53,7 @@ func (r *Request) parseTxn(args [][]byte) error {
 	r.arena = appendReceiptKey(r.arena[:0], r.slot, id)
 	r.keys[0], r.txn.receiptKey, r.txn.id = r.arena, r.arena, id
 
+	erases := false
 	for len(words) > 0 {
 		number := len(r.txn.steps) + 1
 		first, rest, err := cutStep(words)
@@ -64,16 +64,20 @@ func (r *Request) parseTxn(args [][]byte) error {
 		if err != nil {
 			return inStep(number, err)
 		}
-		r.txn.steps, words = append(r.txn.steps, step), rest
+		r.txn.steps, words, erases = append(r.txn.steps, step), rest, erases || step.wholeTag
 	}
 	r.body = &r.txn
 	r.txn.digest = r.digestSteps(call.asSent)
 	r.fingerprintSteps()
+	r.txn.routingKey, r.txn.keys = key, r.keys[1:]
+	if t := &r.txn; r.tag.isOnly() && len(t.keys) > 0 && !erases { // It is one player's, as nearly all are.
+		t.tags, t.owners, t.fixed = append(t.tags[:0], r.tag.name), append(t.owners[:0], mark(r.tag.hash)), 1
+		return nil
+	}
 	if err := r.txn.findTags(); err != nil {
 		return err
 	}
 	r.txn.findOwners(key)
-	r.txn.routingKey, r.txn.keys = key, r.keys[1:]
 	return nil
 }
 
@@ -112,7 +116,12 @@ func (r *Request) parseStep(words [][]byte) (s step, err error) {
 func inStep(number int, err error) error { return fmt.Errorf("%w (TXN step %d)", err, number) }
 
 func (t *txn) hasScript() bool {
-	return slices.ContainsFunc(t.steps, func(s step) bool { return s.script })
+	for i := range t.steps {
+		if t.steps[i].script {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *txn) isWrite() bool { return true }

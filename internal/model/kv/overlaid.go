@@ -112,6 +112,7 @@ func (v *overlaid) Keys(from []byte, yield func(key []byte) bool) {
 	// asked while it yields. So that is settled first.
 	var changes []change
 	keys := map[string]bool{}
+	v.overlay.updateIndex()
 	for _, op := range v.overlay.ops[v.overlay.removed:] {
 		keys[borrow(op.encoded.First().Key)] = true
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math/bits"
+	"slices"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -16,11 +17,15 @@ import (
 // entries the base has applied already. Forget is ignored: the keys that it
 // removes are never looked up again (W6).
 //
-// It is a list of the Ops, oldest first, with two hash tables that lead from newer Ops to older ones.
+// Most keys that are looked up are not in it, which a filter tells. So entries wait unread until a lookup passes that.
+// The index is a list of their Ops, oldest first, with two hash tables that lead from newer Ops to older ones.
 // A search ends where it comes to an Op that has been removed, so removing one changes neither table.
 //
 // The zero Overlay is empty. It is not safe for concurrent use.
 type Overlay struct {
+	filter  keyFilter      // has every key, and perhaps some that have been removed
+	waiting []waitingEntry // those after the last in the index
+
 	ops     []pendingOp
 	removed number   // the newest Op that has been
 	buckets []bucket // as many as ops has room for, which is a power of two
@@ -28,6 +33,11 @@ type Overlay struct {
 	view     overlaid
 	listings map[string]listing // of the keys whose fields have been listed since the last removal
 	effort   int
+}
+
+type waitingEntry struct {
+	seq     view.Seq
+	effects Batch
 }
 
 // number is an Op's place in an Overlay, counting from 1.
@@ -51,6 +61,9 @@ const (
 	maxSpareOps = 256
 )
 
+// maxWaiting Ops crowd the filter, so that the next few lookups would have to index them all.
+const maxWaiting = 64
+
 var overlaySeed = maphash.MakeSeed()
 
 func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(overlaySeed, key)) }
@@ -59,13 +72,39 @@ func hashField(keyHash uint32, field []byte) uint32 {
 	return keyHash + uint32(maphash.Bytes(overlaySeed, field)>>32)
 }
 
-func (o *Overlay) isEmpty() bool              { return len(o.ops) == int(o.removed) }
+// isEmpty speaks of the index alone.
+func (o *Overlay) isEmpty() bool { return len(o.ops) == int(o.removed) }
+
 func (o *Overlay) op(n number) *pendingOp     { return &o.ops[n-1] }
 func (o *Overlay) bucket(hash uint32) *bucket { return &o.buckets[int(hash)&(len(o.buckets)-1)] }
 
 // Add lays the entry's effects on top. Entries come in order, and the batch
 // must not change until it has been removed.
 func (o *Overlay) Add(seq view.Seq, b Batch) {
+	if len(b) == 0 {
+		return
+	}
+	o.waiting = append(o.waiting, waitingEntry{seq, b})
+	for len(b) > 0 {
+		key, _, value := b.parts()
+		o.filter.add(key.in(b))
+		b = b[value.end:]
+	}
+	if o.filter.added >= maxWaiting {
+		o.updateIndex()
+	}
+}
+
+// updateIndex leaves no entry waiting.
+func (o *Overlay) updateIndex() {
+	for _, e := range o.waiting {
+		o.index(e.seq, e.effects)
+	}
+	clear(o.waiting)
+	o.waiting = o.waiting[:0]
+}
+
+func (o *Overlay) index(seq view.Seq, b Batch) {
 	for len(b) > 0 {
 		key, field, value := b.parts()
 		if Kind(b[0]) != Forget {
@@ -120,8 +159,16 @@ func (o *Overlay) rebuild(kept []pendingOp) {
 // Remove drops the entries up to this one, once every base that will be used has applied them.
 // What later entries have overwritten stays.
 func (o *Overlay) Remove(seq view.Seq) {
+	gone := 0
+	for gone < len(o.waiting) && o.waiting[gone].seq <= seq {
+		gone++
+	}
+	o.waiting = slices.Delete(o.waiting, 0, gone)
 	for ; !o.isEmpty() && o.ops[o.removed].seq <= seq; o.removed++ {
 		o.ops[o.removed].encoded, o.listings = nil, nil
+	}
+	if o.isEmpty() && len(o.waiting) == 0 {
+		o.filter = keyFilter{}
 	}
 	if o.isEmpty() && cap(o.ops) > maxSpareOps {
 		o.ops, o.buckets, o.removed = nil, nil, 0
@@ -130,6 +177,7 @@ func (o *Overlay) Remove(seq view.Seq) {
 
 // Truncate drops the entries after this one. It takes time for each Op that stays.
 func (o *Overlay) Truncate(seq view.Seq) {
+	o.updateIndex()
 	kept := o.ops[o.removed:]
 	for len(kept) > 0 && kept[len(kept)-1].seq > seq {
 		kept = kept[:len(kept)-1]
@@ -159,8 +207,12 @@ func (o *Overlay) newestOfField(key, field []byte, hash uint32) number {
 	return 0
 }
 
-// find is newest for an overlay that may be empty.
+// find is newest for an overlay that may be empty, or have entries waiting.
 func (o *Overlay) find(key []byte) number {
+	if !o.filter.mayHave(key) {
+		return 0
+	}
+	o.updateIndex()
 	if o.isEmpty() {
 		return 0
 	}
@@ -169,6 +221,10 @@ func (o *Overlay) find(key []byte) number {
 
 // Overwritten yields the Ops that later ones have made pointless, each with its entry, and whether a later one clears its key.
 func (o *Overlay) Overwritten(yield func(seq view.Seq, op Op, cleared bool)) {
+	if !o.filter.repeats {
+		return
+	}
+	o.updateIndex()
 	for n := o.removed + 1; int(n) <= len(o.ops); n++ {
 		pending := o.op(n)
 		if o.bucket(pending.keyHash).byKey == n {

@@ -23,8 +23,11 @@ func SlotAndTagOf(key []byte) (Slot, []byte) {
 	if tag != nil {
 		key = tag
 	}
-	return Slot(crc16(key) % SlotCount), tag
+	return SlotOfTag(key), tag
 }
+
+// SlotOfTag returns the slot of the keys that have a hash tag, given what is between its braces.
+func SlotOfTag(tag []byte) Slot { return Slot(crc16(tag) % SlotCount) }
 
 // TagOf returns what is between the braces of a key's {hash tag}, or nil if it has none.
 func TagOf(key []byte) []byte {
