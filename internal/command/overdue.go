@@ -137,7 +137,7 @@ func (t *transaction) sights(x *execution, yield func(sight) bool) (more bool) {
 		}
 	}
 	for _, q := range t.queued {
-		if !q.sights(yield) || q.txn != nil && !q.txn.body.sights(x, yield) {
+		if q.txn == nil && !q.sights(yield) || q.txn != nil && !q.txn.body.sights(x, yield) {
 			return false
 		}
 	}
