@@ -44,7 +44,7 @@ var goodsKinds = []goodsKind{
 
 var asNumber = holding{
 	hasCount: true,
-	find:     func(x *execution, key, _ []byte) result { return get(x, callOn(key)) },
+	find:     func(x *execution, key, _ []byte) result { return getRow.run(x, callOn(key)) },
 	add:      func(x *execution, _ *goods, key []byte, n int64) { x.addTo(key, n) },
 }
 
@@ -60,7 +60,7 @@ var asCount = holding{
 
 var asMember = holding{
 	hasItem: true,
-	find:    func(x *execution, key, item []byte) result { return sismember(x, callOn(key, item)) },
+	find:    func(x *execution, key, item []byte) result { return sismemberRow.run(x, callOn(key, item)) },
 	add: func(x *execution, g *goods, key []byte, n int64) {
 		if n > 0 {
 			sadd(x, callOn(key, g.item))
@@ -81,7 +81,7 @@ var asField = holding{
 	},
 }
 
-func findField(x *execution, key, item []byte) result { return hget(x, callOn(key, item)) }
+func findField(x *execution, key, item []byte) result { return hgetRow.run(x, callOn(key, item)) }
 
 func goodsKindOf(name []byte) *goodsKind {
 	for i := range goodsKinds {

@@ -2,29 +2,7 @@ package command
 
 import "strconv"
 
-func hget(x *execution, c call) result    { return bulkOrNull(x.hash(c).get(c.args[1])) }
-func hexists(x *execution, c call) result { return boolean(x.hash(c).has(c.args[1])) }
-func hlen(x *execution, c call) result    { return integer(x.hash(c).count()) }
-func hdel(x *execution, c call) result    { return x.hash(c).remove(c.args[1:]) }
-
-func hmget(x *execution, c call, p Protocol, out []byte) []byte {
-	return x.hash(c).appendEach(out, p, c.args[1:], bulkOrNull)
-}
-
-func hgetall(x *execution, c call, p Protocol, out []byte) []byte {
-	hash := x.hash(c)
-	return hash.appendAll(AppendMap(out, p, hash.count()), namesAndValues)
-}
-
-func hkeys(x *execution, c call, _ Protocol, out []byte) []byte {
-	hash := x.hash(c)
-	return hash.appendAll(AppendArray(out, hash.count()), onlyNames)
-}
-
-func hvals(x *execution, c call, _ Protocol, out []byte) []byte {
-	hash := x.hash(c)
-	return hash.appendAll(AppendArray(out, hash.count()), onlyValues)
-}
+func hdel(x *execution, c call) result { return x.hash(c).remove(c.args[1:]) }
 
 func hscan(x *execution, c call, _ Protocol, out []byte) []byte {
 	return x.hash(c).scan(out, c.args[1], c.args[2:], namesAndValues)
@@ -69,9 +47,4 @@ func hincrby(x *execution, c call) result {
 	x.value = strconv.AppendInt(x.value[:0], n, 10)
 	hash.put(c.args[1], x.value)
 	return integer(n)
-}
-
-func hstrlen(x *execution, c call) result {
-	value, _ := x.hash(c).get(c.args[1])
-	return integer(len(value))
 }

@@ -2,18 +2,7 @@ package command
 
 import "bytes"
 
-func sismember(x *execution, c call) result { return boolean(x.set(c).has(c.args[1])) }
-func scard(x *execution, c call) result     { return integer(x.set(c).count()) }
-func srem(x *execution, c call) result      { return x.set(c).remove(c.args[1:]) }
-
-func smismember(x *execution, c call, p Protocol, out []byte) []byte {
-	return x.set(c).appendEach(out, p, c.args[1:], func(_ []byte, found bool) result { return boolean(found) })
-}
-
-func smembers(x *execution, c call, p Protocol, out []byte) []byte {
-	set := x.set(c)
-	return set.appendAll(AppendSet(out, p, set.count()), onlyNames)
-}
+func srem(x *execution, c call) result { return x.set(c).remove(c.args[1:]) }
 
 func sscan(x *execution, c call, _ Protocol, out []byte) []byte {
 	return x.set(c).scan(out, c.args[1], c.args[2:], onlyNames)

@@ -103,16 +103,6 @@ func (x *execution) storeSorted(key []byte, entries [][]byte) result {
 	return integer(len(entries))
 }
 
-func zcard(x *execution, c call) result { return integer(x.expect(c.key(), typeSorted).count()) }
-
-func zscore(x *execution, c call) result {
-	return storedScoreOrNull(collection{x, c.key(), typeSorted}.get(c.args[1]))
-}
-
-func zmscore(x *execution, c call, p Protocol, out []byte) []byte {
-	return collection{x, c.key(), typeSorted}.appendEach(out, p, c.args[1:], storedScoreOrNull)
-}
-
 func storedScoreOrNull(value []byte, found bool) result {
 	if !found {
 		return null

@@ -6,9 +6,9 @@ import (
 
 // A removal writes the pages that it leaves, which are more than the member. So only DEL is sure to work on a disk with no reserve.
 var sortedSpecs = []spec{
-	{name: "zcard", args: "k", single: zcard},
-	{name: "zscore", args: "kf", single: zscore},
-	{name: "zmscore", args: "kf", more: "f", list: zmscore},
+	zcardRow.named("zcard"),
+	zscoreRow.named("zscore"),
+	zmscoreRow.named("zmscore"),
 	{name: "zrank", args: "kf", more: "v", single: zrank},
 	{name: "zrevrank", args: "kf", more: "v", single: zrevrank},
 	{name: "zcount", args: "kvv", single: byScore.count},

@@ -23,11 +23,6 @@ func (x *execution) replaceString(key []byte, old header, value []byte) {
 	}
 }
 
-func get(x *execution, c call) result {
-	h := x.expect(c.key(), typeString)
-	return bulkOrNull(h.body, h.exists())
-}
-
 func mget(x *execution, c call, p Protocol, out []byte) []byte {
 	out = AppendArray(out, len(c.keys))
 	for _, key := range c.keys {
@@ -36,8 +31,6 @@ func mget(x *execution, c call, p Protocol, out []byte) []byte {
 	}
 	return out
 }
-
-func strlen(x *execution, c call) result { return integer(len(x.expect(c.key(), typeString).body)) }
 
 func set(x *execution, c call) result {
 	var ifAbsent, ifPresent, returnOld bool

@@ -22,6 +22,8 @@ type spec struct {
 	// badKeyCount words the error for an argument n that is not from 1 to the number of words after it.
 	badKeyCount func(name string, word []byte) error
 
+	row *row // if it is one of the common reads
+
 	// A command has one of these.
 	single func(x *execution, c call) result
 	list   func(x *execution, c call, p Protocol, out []byte) []byte
@@ -31,9 +33,9 @@ var specs = slices.Concat(firstSpecs, sortedSpecs, conditionalSpecs, []spec{xrea
 
 // firstSpecs are the commands on keys, strings, hashes, sets and streams.
 var firstSpecs = []spec{
-	{name: "get", args: "k", single: get},
+	getRow.named("get"),
 	{name: "mget", args: "k", more: "k", list: mget},
-	{name: "strlen", args: "k", single: strlen},
+	strlenRow.named("strlen"),
 	{name: "set", args: "kv", more: "v", write: true, single: set},
 	{name: "setnx", args: "kv", write: true, single: setnx},
 	{name: "mset", args: "kv", more: "kv", write: true, single: mset},
@@ -51,13 +53,13 @@ var firstSpecs = []spec{
 	{name: "setrange", args: "kvv", write: true, single: setrange},
 	{name: "lcs", args: "kk", more: "v", list: lcs},
 
-	{name: "hget", args: "kf", byField: true, single: hget},
-	{name: "hexists", args: "kf", byField: true, single: hexists},
-	{name: "hlen", args: "k", single: hlen},
-	{name: "hmget", args: "kf", more: "f", byField: true, list: hmget},
-	{name: "hgetall", args: "k", list: hgetall},
-	{name: "hkeys", args: "k", list: hkeys},
-	{name: "hvals", args: "k", list: hvals},
+	hgetRow.named("hget"),
+	hexistsRow.named("hexists"),
+	hlenRow.named("hlen"),
+	hmgetRow.named("hmget"),
+	hgetallRow.named("hgetall"),
+	hkeysRow.named("hkeys"),
+	hvalsRow.named("hvals"),
 	{name: "hscan", args: "kf", more: "f", list: hscan},
 	{name: "hset", args: "kfv", more: "fv", write: true, byField: true, single: hset},
 	{name: "hmset", args: "kfv", more: "fv", write: true, byField: true, single: hmset},
@@ -65,13 +67,13 @@ var firstSpecs = []spec{
 	{name: "hdel", args: "kf", more: "f", write: true, growth: deletes, byField: true, single: hdel},
 	{name: "hincrby", args: "kfv", write: true, byField: true, single: hincrby},
 	{name: "hincrbyfloat", args: "kfv", write: true, byField: true, single: hincrbyfloat},
-	{name: "hstrlen", args: "kf", byField: true, single: hstrlen},
+	hstrlenRow.named("hstrlen"),
 	{name: "hrandfield", args: "k", more: "v", list: hrandfield},
 
-	{name: "sismember", args: "kf", single: sismember},
-	{name: "scard", args: "k", single: scard},
-	{name: "smismember", args: "kf", more: "f", list: smismember},
-	{name: "smembers", args: "k", list: smembers},
+	sismemberRow.named("sismember"),
+	scardRow.named("scard"),
+	smismemberRow.named("smismember"),
+	smembersRow.named("smembers"),
 	{name: "sscan", args: "kf", more: "f", list: sscan},
 	{name: "sadd", args: "kf", more: "f", write: true, single: sadd},
 	{name: "srem", args: "kf", more: "f", write: true, growth: deletes, single: srem},

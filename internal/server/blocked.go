@@ -74,7 +74,7 @@ func (c *conn) block(request pipeline.Request) error {
 	}
 	c.blocked.look()
 	c.requests.Retained = c.session.Retained()
-	c.requests.Rest() // The look has ended the gathering of reads, so none of them still lies in the input.
+	c.requests.Rest()
 	return nil
 }
 

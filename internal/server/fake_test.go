@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/backend"
@@ -437,18 +437,37 @@ func (r *fakeReplica) Peek(...[]byte) backend.Peek {
 type fakeGlance struct {
 	backend.Peek
 	replica *fakeReplica
+	key     []byte
 }
 
-func (r *fakeReplica) Aim(spare backend.Glance, _ []byte) backend.Glance {
+func (r *fakeReplica) Aim(spare backend.Glance, key []byte) backend.Glance {
 	g, ok := spare.(*fakeGlance)
 	if !ok {
 		g = new(fakeGlance)
 	}
-	g.replica = r
+	g.replica, g.key = r, key
 	return g
 }
 
 func (g *fakeGlance) Fetch() {}
+
+func (g *fakeGlance) Value(field []byte) ([]byte, int) {
+	if value, found := g.Get(g.key, field); found {
+		return value, len(value)
+	}
+	return nil, -1
+}
+
+func (g *fakeGlance) CopyLater([]byte, int) { panic("no value lies apart") }
+
+func (g *fakeGlance) Packed(key, from []byte) (record.Packed, bool) {
+	whole := record.NewWhole(nil)
+	g.Fields(key, from, func(field, value []byte) bool {
+		whole = whole.Add(field, value)
+		return whole.IsSmall()
+	})
+	return whole.Fields().Packed(), whole.IsSmall()
+}
 
 func (g *fakeGlance) Open() bool {
 	g.Peek = g.replica.Peek()
@@ -540,7 +559,7 @@ func (r *fakeReplica) Status() chain.Status {
 	return status
 }
 
-// client speaks in inline commands, and shows replies with a space for each line break.
+// client takes inline commands, and sends the plain ones as arrays, as a library would. It shows replies with a space for each line break.
 type client struct {
 	t       testing.TB
 	socket  net.Conn
@@ -582,7 +601,15 @@ func (c *cluster) dial(node string) net.Conn {
 // send writes the requests as one batch.
 func (c *client) send(requests ...string) *client {
 	c.t.Helper()
-	if _, err := fmt.Fprint(c.socket, strings.Join(requests, "\r\n")+"\r\n"); err != nil {
+	var batch []byte
+	for _, request := range requests {
+		if words := strings.Fields(request); len(words) > 0 && !strings.ContainsAny(request, "\"'\r\n") && request[0] != '*' && len(request) < 1000 {
+			batch = append(batch, encode(words...)...)
+		} else {
+			batch = append(append(batch, request...), "\r\n"...)
+		}
+	}
+	if _, err := c.socket.Write(batch); err != nil {
 		c.t.Fatal(err)
 	}
 	return c

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math/rand/v2"
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/record"
@@ -22,6 +23,12 @@ type Glance struct {
 	lookups int
 	missed  bool
 	spare   []byte
+
+	// These are for a value in a blob, which Close copies once it has let go of the cache.
+	ref    blob.Ref
+	first  [1]byte
+	copyTo []byte
+	skip   int
 }
 
 // Aim points a glance at a key, which it keeps, and asks for the first of the memory that Open will read.
@@ -54,9 +61,39 @@ func (g *Glance) Open() bool {
 
 // Close reports whether the glance had all that it was asked for. If not, what it showed is wrong.
 func (g *Glance) Close() (sufficed bool) {
+	if g.copyTo == nil {
+		g.probe.Done()
+		return !g.missed
+	}
+	blobs, to := g.chain.store.blobs, g.copyTo
+	pin := blobs.Pin(rand.Int()) // For as long as the cache has the reference, its file is not retired.
+	defer pin.Release()
+	g.spare = append(g.spare, g.ref...)
+	g.spare = append(g.spare, to[:g.skip]...)
 	g.probe.Done()
-	return !g.missed
+	saved := g.spare[len(g.spare)-len(g.ref)-g.skip:]
+	read := blobs.TryRead(to, saved[:len(g.ref)])
+	copy(to, saved[len(g.ref):])
+	g.copyTo = nil
+	return read && !g.missed
 }
+
+// Value implements command.Stored.
+func (g *Glance) Value(field []byte) (start []byte, size int) {
+	switch stored, found := g.stored(g.key, field); {
+	case !found:
+		return nil, -1
+	case blob.IsRef(stored):
+		g.ref = stored
+		g.first[0] = g.ref.FirstByte()
+		return g.first[:], g.ref.Size()
+	default:
+		return stored, len(stored)
+	}
+}
+
+// CopyLater implements command.Stored.
+func (g *Glance) CopyLater(to []byte, skip int) { g.copyTo, g.skip = to, skip }
 
 // use comes before each lookup, and reports whether that is in the glance's own key.
 func (g *Glance) use(key []byte) bool {

@@ -107,6 +107,7 @@ type Peek interface {
 // Glance is a reading of one key where it lies in memory, with no copy.
 type Glance interface {
 	kv.Reader
+	command.Stored
 	// Fetch is a hint that Open will come soon. It is best given a little after Aim.
 	Fetch()
 	// Open reports whether the key is at hand. If so, Close must follow soon, since writes wait for it.

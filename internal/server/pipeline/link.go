@@ -23,7 +23,6 @@ func (p *Pipeline) TakeNote(words [][]byte) [][]byte {
 		p.note = note
 		return words[1:]
 	}
-	p.endGathering()
 	switch c := p.paused[note.ID]; {
 	case note.Kind == forward.Request:
 		if l := p.lanes[laneKey(note.ID, view.Slot(note.Credit))]; l != nil {

@@ -1,8 +1,12 @@
 package pipeline
 
 import (
+	"sync"
+
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/lane"
 	"github.com/tallow-arcade/picket/internal/server/resp"
 )
@@ -25,35 +29,58 @@ const (
 
 // admitAtOnce gets a read its ticket, if the gate lets it through. It looks at
 // the clock only for a batch's first dirty read, so clean reads never do.
-func (p *Pipeline) admitAtOnce(c *call) (ok bool) {
-	c.ticket, ok = c.replica.Admit(c.Keys(), p.readsArrived)
+func (p *Pipeline) admitAtOnce(replica backend.Replica, keys [][]byte, slot view.Slot) (chain.Ticket, bool) {
+	ticket, ok := replica.Admit(keys, p.readsArrived)
 	if !ok && p.readsArrived == chain.JustNow {
 		p.readsArrived = p.node.Now()
-		c.ticket, ok = c.replica.Admit(c.Keys(), p.readsArrived)
+		ticket, ok = replica.Admit(keys, p.readsArrived)
 	}
-	return ok && c.replica.Served().Has(c.Slot())
+	return ticket, ok && replica.Served().Has(slot)
 }
 
-// aim asks for the memory of a read that has one key.
-func (c *call) aim() {
-	if key := c.request.OnlyKey(); key != nil {
-		c.glance, c.aimed = c.replica.Aim(c.glance, key), true
+// answerAtOnce answers the present request, which is a read, if it is clean and in memory.
+func (p *Pipeline) answerAtOnce(c *call) (ok bool) {
+	if c.replica = p.node.Replica(c.chain); c.replica == nil || p.number == p.turnedBack || p.hasLane(c.laneKey) {
+		return false
 	}
+	if c.ticket, ok = p.admitAtOnce(c.replica, c.Keys(), c.Slot()); !ok {
+		return false
+	}
+	reply := c.readMemory(p.Buffer())
+	if c.step != unconfirmed || !c.replica.Confirm(c.ticket) {
+		return false
+	}
+	p.meter(c, len(reply), reply[0] == '-')
+	p.Reply(reply)
+	return true
 }
+
+// workplace is what a read from memory runs in. Reads are quicker if they share one, which stays in the processor's cache.
+type workplace struct {
+	scratch command.Scratch
+	glance  backend.Glance
+}
+
+var workplaces = sync.Pool{New: func() any { return new(workplace) }}
 
 // readMemory appends an admitted read's reply, and sets its next step.
-func (c *call) readMemory(scratch *command.Scratch, out []byte) []byte {
-	if c.aimed && c.glance.Open() {
-		c.outgrown = false
-		reply := c.request.ReadIn(scratch, c.glance, c.replica, c.protocol, out)
-		if c.glance.Close() {
-			c.step = c.stepAfter(reply, nil, false)
-			return reply
+func (c *call) readMemory(out []byte) []byte {
+	w := workplaces.Get().(*workplace)
+	defer workplaces.Put(w)
+	if key := c.request.OnlyKey(); key != nil {
+		w.glance = c.replica.Aim(w.glance, key)
+		if w.glance.Open() {
+			c.outgrown = false
+			reply := c.request.ReadIn(&w.scratch, w.glance, c.replica, c.protocol, out)
+			if w.glance.Close() {
+				c.step = c.stepAfter(reply, nil, false)
+				return reply
+			}
 		}
 	}
 	state := c.replica.Peek(c.Keys()...)
 	c.outgrown = false
-	out = c.request.ReadIn(scratch, state, c.replica, c.protocol, out)
+	out = c.request.ReadIn(&w.scratch, state, c.replica, c.protocol, out)
 	c.step = c.stepAfter(out, state.Err(), state.Missed())
 	state.Close()
 	return out
@@ -98,7 +125,8 @@ func (c *call) confirm() {
 // admit gets a local read its ticket, which is the replica's leave to read the committed state.
 // A clean read gets it now. A dirty one waits in the replica, and gets it in call.Ready.
 func (p *Pipeline) admit(c *call) {
-	if p.admitAtOnce(c) {
+	var ok bool
+	if c.ticket, ok = p.admitAtOnce(c.replica, c.Keys(), c.Slot()); ok {
 		c.lane.Report(&c.Call, lane.Outcome{State: lane.Admitted})
 		return
 	}
@@ -141,8 +169,7 @@ func (p *Pipeline) runRead(c *call) bool {
 		if c.number < c.lane.sentBefore {
 			c.request.SentBy(c.lane.sentBy)
 		}
-		c.aim()
-		c.reply = c.readMemory(&p.gathering().scratch, c.reply[:0])
+		c.reply = c.readMemory(c.reply[:0])
 		c.confirm()
 	case readLarge:
 		if p.paused[c.number] != nil || c.open != nil && !p.keepOpen(c) {

@@ -10,7 +10,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/server/auth"
 )
 
-// Every request of a client passes Permit or permitOwn.
+// Every request of a client passes Permit, Rights or permitOwn.
 
 // errRevoked asks for a retry, since a user whose rules have changed can log in again.
 const errRevoked redisError = "UNAVAILABLE this connection's user has been removed or changed; connect again"
@@ -34,6 +34,15 @@ func (s *Session) Permit(request *command.Request, sent [][]byte) error {
 		return nil
 	}
 	return request.Permit(sent)
+}
+
+// Rights returns the common reads that may be answered with no further word from the session. There are none while
+// Permit, Moved or Queue would have a say in a read that the user's rules allow.
+func (s *Session) Rights() command.Rights {
+	if !s.LoggedIn() || s.Revoked() || s.caching || s.InMulti() || s.sendsAway() {
+		return 0
+	}
+	return s.rights
 }
 
 // KeepScripts notes a request's scripts, since clients send EVALSHA after one EVAL.

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -55,7 +56,8 @@ type Meter struct {
 	Usage
 	Observers *Observers
 	// hints are places in Calls, by a hash of the command. With mixed commands, the processor cannot predict where a search ends.
-	hints [32]uint16
+	hints  [32]uint16
+	random uint64
 
 	mu        sync.Mutex
 	published Usage
@@ -144,13 +146,46 @@ func (m *Meter) CountData(request *command.Request, words [][]byte, size int, re
 		}
 		m.logIfSlow(words, request.FirstKey(), took, limit)
 	}
-	// A fixed stride would lock on to a client's pattern.
-	o, draw := m.Observers, rand.Uint64()
+	if draw := m.draw(); m.isSampled(draw, size+reply.Bytes, reply.Made) {
+		m.sample(draw, request.Name(), request.FirstKey(), request.Slot(), request.IsWrite(), size, reply)
+	}
+}
+
+// CountLookup is CountData for a read that a batch has answered, whose reply takes so many bytes.
+func (m *Meter) CountLookup(read *command.Lookup, words [][]byte, bytes int, arrived, made time.Duration) {
+	reply, size := Reply{Arrived: arrived, Made: made, Bytes: bytes}, 0
+	if took := m.count(read.Name(), &reply); took >= slowRead {
+		m.logIfSlow(words, words[1], took, slowRead)
+	}
+	for _, word := range words {
+		size += len(word)
+	}
+	if draw := m.draw(); m.isSampled(draw, size+bytes, made) {
+		m.sample(draw, read.Name(), words[1], read.Slot(), false, size, &reply)
+	}
+}
+
+// draw returns a random number, by wyrand. A fixed stride would lock on to a client's pattern.
+func (m *Meter) draw() uint64 {
+	if m.random == 0 {
+		m.random = rand.Uint64()
+	}
+	m.random += 0xa0761d6478bd642f
+	high, low := bits.Mul64(m.random, m.random^0xe7037ed1a0b428db)
+	return high ^ low
+}
+
+func (m *Meter) isSampled(draw uint64, bytes int, now time.Duration) bool {
+	return draw%SampleEvery == 0 || m.Observers.Recent.wants(bytes, uint32(draw>>32), now)
+}
+
+func (m *Meter) sample(draw uint64, name string, key []byte, slot view.Slot, write bool, size int, reply *Reply) {
+	o := m.Observers
 	if draw%SampleEvery == 0 && !m.IsNode {
-		o.Sampler.Add(request.FirstKey(), request.IsWrite(), reply.Arrived, o.Clock.Uptime())
+		o.Sampler.Add(key, write, reply.Arrived, o.Clock.Uptime())
 	}
 	if draw := uint32(draw >> 32); o.Recent.wants(size+reply.Bytes, draw, reply.Made) {
-		o.Recent.add(sample{m.Client, request.Name(), string(request.FirstKey()), request.Slot(), draw, size, reply.Bytes}, reply.Made)
+		o.Recent.add(sample{m.Client, name, string(key), slot, draw, size, reply.Bytes}, reply.Made)
 	}
 }
 

@@ -1,0 +1,222 @@
+package pipeline
+
+import (
+	"sync"
+
+	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/command/acl"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/server/forward"
+	"github.com/tallow-arcade/picket/internal/server/resp"
+)
+
+// Batch is the next requests of a connection's input, which have been split and not yet consumed.
+//
+// Most of a read's time goes on waiting for memory, and the processor can wait for many places at once. So all the reads
+// of a batch take each step together:
+//
+//  1. Each asks for its key's place in the cache's table, and for its gate.
+//  2. Each asks for its item.
+//  3. Each common read is admitted, and answered from where its item lies, straight into the output.
+//  4. One reading of the clock confirms them all (R1).
+//
+// Any other request, and a read that is dirty or unusual, is handed to the connection in its turn, and the batch goes on
+// behind it. So requests start in the order in which they came (P1). If a limit stops the connection, the rest of the batch
+// is dropped, and is split again later.
+type Batch struct {
+	input       *resp.RequestReader
+	next, count int
+	words       [][]byte
+	requests    [maxBatch]request
+}
+
+// request is one of a Batch.
+type request struct {
+	words [][]byte
+	size  int // in the input, or 0 if it has been consumed
+
+	// The rest is for a read.
+	replica backend.Replica // nil if the batch cannot answer it
+	own     [][]byte        // its words, without those that another node puts first
+	laneKey uint64
+	lookup  command.Lookup
+	glance  backend.Glance
+	ticket  chain.Ticket
+	end     int // of its reply in the output
+}
+
+const (
+	// maxBatch reads ask for about as much memory as the processor's nearest cache holds.
+	maxBatch = 32
+	// maxUnconfirmed bytes of replies are made between two looks at the connection's limits.
+	maxUnconfirmed = 16 << 10
+)
+
+var batches = sync.Pool{New: func() any { return &Batch{words: make([][]byte, 0, resp.FewWords)} }}
+
+// NewBatch borrows an empty one. Close must follow before the connection waits for input.
+func NewBatch(input *resp.RequestReader) *Batch {
+	b := batches.Get().(*Batch)
+	b.input = input
+	return b
+}
+
+// Close gives the batch back, and leaves the requests that it has not begun in the input.
+func (b *Batch) Close() {
+	b.empty()
+	b.input = nil
+	batches.Put(b)
+}
+
+// empty lets go of the input's buffer, which may be large.
+func (b *Batch) empty() {
+	clear(b.words)
+	b.requests[0].words, b.requests[0].own = nil, nil // They may be the reader's own list.
+	b.next, b.count, b.words = 0, 0, b.words[:0]
+}
+
+// Take consumes the next request, and returns its words. They are valid until the next LookAhead.
+func (b *Batch) Take() [][]byte {
+	r := &b.requests[b.next]
+	b.next++
+	b.input.Consume(r.size)
+	return r.words
+}
+
+// LookAhead fills the batch, unless it has requests left, and reports whether it has any. One of AnswerReads and Take must
+// then follow. The errors are those of resp.RequestReader.Next.
+func (p *Pipeline) LookAhead(b *Batch) (found bool, err error) {
+	if b.next < b.count {
+		return true, nil
+	}
+	b.empty()
+	// A connection that only writes is often held up, and gains nothing from a look past its first request.
+	for at := 0; b.count < maxBatch && (b.count != 1 || b.requests[0].replica != nil); {
+		words, size := b.input.Peek(at, b.words)
+		if size == 0 {
+			break
+		}
+		p.add(b, words[len(b.words):len(words):len(words)], size)
+		b.words, at = words, at+size
+	}
+	if b.count == 0 {
+		words, err := b.input.Next()
+		if words == nil {
+			return false, err
+		}
+		p.add(b, words, 0)
+	}
+	for i := range b.count {
+		if r := &b.requests[i]; r.replica != nil {
+			r.glance.Fetch()
+		}
+	}
+	return true, nil
+}
+
+func (p *Pipeline) add(b *Batch, words [][]byte, size int) {
+	r, client := &b.requests[b.count], uint64(0)
+	b.count++
+	r.words, r.size, r.replica = words, size, nil
+	if p.conn.FromNode {
+		if words, client = p.forwarded(words); words == nil {
+			return
+		}
+	}
+	if len(words) > resp.FewWords || !r.lookup.Parse(words) {
+		return
+	}
+	id, mapped := p.node.ChainOf(r.lookup.Slot())
+	if !mapped {
+		return
+	}
+	if r.replica = p.node.Replica(id); r.replica != nil {
+		r.own, r.laneKey = words, laneKey(client, r.lookup.Slot())
+		r.glance = r.replica.Aim(r.glance, r.lookup.Keys()[0])
+	}
+}
+
+// forwarded returns the words and the client of another node's request, or nil unless a batch may answer it.
+// Whether one that was sent behind others may run depends on those (P3).
+func (p *Pipeline) forwarded(words [][]byte) (own [][]byte, client uint64) {
+	note, found := forward.ParseNote(words[0])
+	if !found || note.Kind != forward.Request || note.Behind || len(words) == 1 {
+		return nil, 0
+	}
+	_, own, _ = p.conn.Users.Cut(words[1:]) // The client's own node has checked its rules.
+	return own, note.ID
+}
+
+// Terms are what a session's reads go by.
+type Terms struct {
+	Protocol command.Protocol
+	Rights   command.Rights // none, if its reads must take the general path
+	Keys     *acl.Keys
+}
+
+// AnswerReads answers and consumes as many of the batch's next requests as it can, and returns their number.
+func (p *Pipeline) AnswerReads(b *Batch, terms Terms) int {
+	reads := b.requests[b.next:b.count]
+	if reads[0].replica == nil {
+		return 0
+	}
+	out := p.destination()
+	start, count := out.Len(), 0
+	for ; count < len(reads) && out.Len()-start < maxUnconfirmed; count++ {
+		r := &reads[count]
+		reply, ok := p.answer(r, &terms, p.number+uint64(count), out.AvailableBuffer())
+		if !ok {
+			r.replica = nil
+			break
+		}
+		out.Write(reply)
+		r.end = out.Len()
+	}
+	if count == 0 {
+		return 0
+	}
+
+	now, end, consumed := p.node.NoEarlierThanNow(), start, 0
+	for i := range count {
+		r := &reads[i]
+		if !r.replica.ConfirmAt(now, r.ticket) {
+			out.Truncate(end)
+			r.replica, count, p.turnedBack = nil, i, p.number+uint64(i)
+			break
+		}
+		if p.conn.FromNode {
+			p.stops.Admit(r.laneKey, false)
+		}
+		p.conn.Meter.CountLookup(&r.lookup, r.own, r.end-end, p.arrived, p.now)
+		end, consumed = r.end, consumed+r.size
+	}
+	b.next += count
+	b.input.Consume(consumed)
+	if !p.conn.FromNode { // The node that the client reached has counted them.
+		p.conn.Counters.Reads.Add(uint64(count))
+	}
+	p.number += uint64(count)
+	p.work += count + consumed>>8
+	p.added(end - start)
+	return count
+}
+
+// answer appends the reply to a common read that is clean and in memory. It counts once the read's ticket is confirmed.
+func (p *Pipeline) answer(r *request, terms *Terms, number uint64, out []byte) (_ []byte, ok bool) {
+	if r.replica == nil || !r.lookup.IsRow(r.own, terms.Rights, terms.Keys) || p.hasLane(r.laneKey) {
+		return nil, false
+	}
+	if r.ticket, ok = p.admitAtOnce(r.replica, r.lookup.Keys(), r.lookup.Slot()); !ok {
+		p.turnedBack = number
+		return nil, false
+	}
+	if !r.glance.Open() {
+		return nil, false
+	}
+	out, ok = r.lookup.Answer(r.own, r.glance, r.replica, terms.Protocol, resp.Small, p.label(out, number))
+	return out, r.glance.Close() && ok
+}
+
+// hasLane reports whether calls are under way that a read must not pass.
+func (p *Pipeline) hasLane(key uint64) bool { return len(p.lanes) > 0 && p.lanes[key] != nil }
