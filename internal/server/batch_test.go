@@ -2,8 +2,12 @@ package server
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/server/backend"
 )
 
 func TestReadsThatShareALookAtTheClockAreEachConfirmed(t *testing.T) { // R1
@@ -32,4 +36,58 @@ func TestAQueuedReadKeepsItsWordsWhileTheInputMovesOn(t *testing.T) {
 		c.chains[0].commit()
 		client.want("$1 0", "$1 1", "$1 2")
 	})
+}
+
+// blind is a replica at which no glance opens, so every read takes the general path.
+type blind struct{ backend.Replica }
+
+type closedGlance struct{ backend.Glance }
+
+func (closedGlance) Open() bool { return false }
+
+func (b blind) Aim(_ backend.Glance, key []byte) backend.Glance {
+	return closedGlance{b.Replica.Aim(nil, key)}
+}
+
+func TestAPipelineGetsTheSameRepliesOnTheShortPathAsOnTheGeneralOne(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+	var script []string
+	for range 1500 {
+		key, member := pick("t1:", "t2:", "shared:", "drop:")+pick("{a}", "{b}"), pick(" f", " g", " h")
+		switch random.IntN(20) {
+		case 0:
+			script = append(script, pick("HELLO 2", "HELLO 3", "CLIENT CACHING YES", "PING", "AUTH root p", "AUTH root p",
+				"AUTH t1 p", "AUTH t2 p", "AUTH viewer p", "AUTH nobody p", "AUTH root wrong"))
+		case 1:
+			script = append(script, "MULTI", "GET "+key, pick("EXEC", "DISCARD"))
+		case 2, 3, 4:
+			script = append(script, pick("INCR "+key, "HINCRBY "+key+"h"+member+" 1", "SADD "+key+"s"+member, "DEL "+key+"s"))
+		default:
+			script = append(script, pick("GET "+key, "GET "+key+"h", "HGET "+key+"h"+member, "HGETALL "+key+"h", "HLEN "+key+"h",
+				"SISMEMBER "+key+"s"+member, "SMEMBERS "+key+"s", "HMGET "+key+"h f g", "TYPE "+key, "HGET "+key))
+		}
+	}
+	var replies [2][]string
+	for path := range replies {
+		asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
+			for _, n := range c.nodes {
+				if path == 1 {
+					n.replicas = [2]backend.Replica{blind{n.replicas[0]}, blind{n.replicas[1]}}
+				}
+			}
+			client := as("root")
+			for requests := range slices.Chunk(script, 50) {
+				client.send(requests...)
+				for range requests {
+					replies[path] = append(replies[path], client.reply())
+				}
+			}
+		})
+	}
+	for i, reply := range replies[0] {
+		if reply != replies[1][i] {
+			t.Fatalf("request %d, %s, got %q, and on the general path %q", i, script[i%len(script)], reply, replies[1][i])
+		}
+	}
 }

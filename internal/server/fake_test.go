@@ -603,7 +603,7 @@ func (c *client) send(requests ...string) *client {
 	c.t.Helper()
 	var batch []byte
 	for _, request := range requests {
-		if words := strings.Fields(request); len(words) > 0 && !strings.ContainsAny(request, "\"'\r\n") && request[0] != '*' && len(request) < 1000 {
+		if words := strings.Fields(request); len(words) > 0 && !strings.ContainsAny(request, "\"'\r\n") && isName(words[0]) && len(request) < 1000 {
 			batch = append(batch, encode(words...)...)
 		} else {
 			batch = append(append(batch, request...), "\r\n"...)
@@ -646,3 +646,6 @@ func (c *client) want(replies ...string) *client {
 func (n *fakeNode) NoteReleased(view.Move) {}
 
 func (c *fakeChain) Served() view.Range { return c.slots }
+
+// isName tells the start of a request from the rest of one that a test has sent in part.
+func isName(word string) bool { return strings.Trim(word, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") == "" }
