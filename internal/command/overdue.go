@@ -176,7 +176,7 @@ func (t *transfer) sights(x *execution, yield func(sight) bool) (more bool) {
 
 func (c call) sights(yield func(sight) bool) (more bool) {
 	// A read of a tag checks each key as it lists it. To look at the one that it names now would fix that at an earlier instant.
-	if c.wholeTag && !c.write {
+	if c.spec != nil && c.wholeTag && !c.write { // A TXN in an EXEC has no spec.
 		return true
 	}
 	for _, key := range c.keys {
