@@ -51,6 +51,14 @@ func (l *Lookup) Slot() view.Slot { return l.slot }
 // Keys returns the one kv key, as a list.
 func (l *Lookup) Keys() [][]byte { return l.keys[:] }
 
+// Needs says what the read will look at beside its key's own field: all of the key, or one field, or neither.
+func (l *Lookup) Needs() (whole bool, field []byte) {
+	if r := l.spec.row; r == nil || r.of == typeString || r.fetch == eachMember || r.fetch == allMembers {
+		return true, nil
+	}
+	return false, l.field
+}
+
 // IsRow reports whether the words are a well-formed row, which a user may run who has these rights and keys.
 func (l *Lookup) IsRow(words [][]byte, rights Rights, keys *acl.Keys) bool {
 	r := l.spec.row

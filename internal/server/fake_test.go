@@ -449,7 +449,9 @@ func (r *fakeReplica) Aim(spare backend.Glance, key []byte) backend.Glance {
 	return g
 }
 
-func (g *fakeGlance) Fetch() {}
+func (g *fakeGlance) Fetch(bool) {}
+
+func (g *fakeGlance) FetchField([]byte) {}
 
 func (g *fakeGlance) Value(field []byte) ([]byte, int) {
 	if value, found := g.Get(g.key, field); found {

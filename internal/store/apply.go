@@ -114,7 +114,7 @@ func (c *Chain) applyInPlace(key []byte, delta record.Record, s *scratch) (short
 		return nil
 	}
 	s.buffer = s.buffer[:0]
-	c.store.small.Modify(&s.buffer, c.id, key, func(cached []byte) []byte {
+	patched := c.store.small.Modify(&s.buffer, c.id, key, delta, func(cached []byte) []byte {
 		whole := record.Record(cached)
 		if !whole.IsWhole() || whole.IsEmpty() || len(whole)+len(delta) > record.MaxSmallBytes {
 			return nil
@@ -126,6 +126,9 @@ func (c *Chain) applyInPlace(key []byte, delta record.Record, s *scratch) (short
 		}
 		return whole
 	})
+	if patched {
+		return delta
+	}
 	if shorter.IsEmpty() {
 		c.keep(key, shorter)
 	}

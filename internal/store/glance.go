@@ -19,8 +19,10 @@ type Glance struct {
 	key   []byte
 	probe cache.Probe
 
-	record  record.Indexed
-	lookups int
+	item cache.Item
+	// indexed is made after many lookups in long parts, which a stream has.
+	indexed record.Indexed
+	walks   int
 	missed  bool
 	spare   []byte
 
@@ -39,23 +41,32 @@ func (s *Store) Aim(g *Glance, c *Chain, id view.ChainID, key []byte) {
 	s.small.Aim(&g.probe, id, key)
 }
 
-// Fetch asks for the rest of that memory.
-func (g *Glance) Fetch() { g.probe.Fetch() }
+// Fetch asks for the key's record, or else only for what tells its type and finds its fields.
+func (g *Glance) Fetch(whole bool) {
+	if whole {
+		g.probe.Fetch()
+	} else {
+		g.probe.FetchHead()
+	}
+}
+
+// FetchField follows that, and asks for one field.
+func (g *Glance) FetchField(field []byte) { g.probe.FetchNear(field) }
 
 // Open reports whether the cache has the whole key. If so, Close must follow soon, since writes wait for it.
 func (g *Glance) Open() bool {
 	complete := g.chain.complete.Load()
 	g.spare = g.spare[:0]
-	cached, result := g.probe.View(&g.spare)
+	result := g.probe.View(&g.item, &g.spare)
 	if result == cache.Absent && complete {
-		cached = record.Empty
+		g.item, result = cache.EmptyItem, cache.Found
 	}
 	// An entry's keys change one by one. A reader who saw this one changed could find next that another has not.
-	if !record.Record(cached).IsWhole() || g.chain.midEntry.Load() {
+	if result != cache.Found || !g.item.IsRecord() || g.chain.midEntry.Load() {
 		g.probe.Done()
 		return false
 	}
-	g.record, g.lookups, g.missed = record.Indexed{Record: cached}, 0, false
+	g.walks, g.missed, g.indexed.Record = 0, false, nil
 	return true
 }
 
@@ -80,7 +91,7 @@ func (g *Glance) Close() (sufficed bool) {
 
 // Value implements command.Stored.
 func (g *Glance) Value(field []byte) (start []byte, size int) {
-	switch stored, found := g.stored(g.key, field); {
+	switch stored, found := g.find(field); {
 	case !found:
 		return nil, -1
 	case blob.IsRef(stored):
@@ -95,21 +106,46 @@ func (g *Glance) Value(field []byte) (start []byte, size int) {
 // CopyLater implements command.Stored.
 func (g *Glance) CopyLater(to []byte, skip int) { g.copyTo, g.skip = to, skip }
 
-// use comes before each lookup, and reports whether that is in the glance's own key.
-func (g *Glance) use(key []byte) bool {
-	if g.lookups++; g.lookups == fewLookups {
-		g.record = record.Index(g.record.Record)
-	}
-	own := bytes.Equal(key, g.key)
-	g.missed = g.missed || !own
-	return own
+// owns reports whether a lookup is in the glance's own key, and may go on.
+func (g *Glance) owns(key []byte) bool {
+	g.missed = g.missed || !bytes.Equal(key, g.key)
+	return !g.missed
 }
 
 func (g *Glance) stored(key, field []byte) ([]byte, bool) {
-	if !g.use(key) {
+	if !g.owns(key) {
 		return nil, false
 	}
-	return g.record.Value(field)
+	return g.find(field)
+}
+
+func (g *Glance) find(field []byte) ([]byte, bool) {
+	const longWalk = 2 << 10
+	fields, sound := g.item.Near(field)
+	if sound && len(fields) > longWalk {
+		if g.walks++; g.walks >= fewLookups {
+			fields, sound = g.from(field)
+		}
+	}
+	if !sound {
+		g.missed = true
+		return nil, false
+	}
+	return fields.Value(field)
+}
+
+// from returns the fields whose names are at least this one.
+func (g *Glance) from(field []byte) (fields record.Packed, sound bool) {
+	if g.walks < fewLookups {
+		fields, sound = g.item.From(field)
+	} else if whole, ok := g.item.Whole(); ok {
+		if g.indexed.Record == nil {
+			g.indexed = record.Index(whole)
+		}
+		fields, sound = g.indexed.From(field).Packed(), true
+	}
+	g.missed = g.missed || !sound
+	return fields, sound
 }
 
 // Get implements kv.Reader.
@@ -133,10 +169,12 @@ func (g *Glance) FirstByte(key, field []byte) (byte, bool) {
 
 // Fields implements kv.Reader.
 func (g *Glance) Fields(key, from []byte, yield func(field, value []byte) bool) {
-	if !g.use(key) {
+	if !g.owns(key) {
 		return
 	}
-	for field, stored := range g.record.From(from).Rest() {
+	g.walks++
+	fields, _ := g.from(from)
+	for field, stored := range fields.All {
 		if blob.IsRef(stored) {
 			g.missed = true
 			return
@@ -148,8 +186,8 @@ func (g *Glance) Fields(key, from []byte, yield func(field, value []byte) bool) 
 
 // Packed returns the fields that Fields would yield, unless some value may lie in a blob.
 func (g *Glance) Packed(key, from []byte) (record.Packed, bool) {
-	fields := g.record.From(from).Packed()
-	return fields, g.use(key) && !blob.MayHaveRef(fields)
+	fields, _ := g.from(from)
+	return fields, g.owns(key) && !blob.MayHaveRef(fields)
 }
 
 // Keys implements kv.Reader.

@@ -55,7 +55,7 @@ func TestAGlanceAnswersAsAReadingDoesOrSaysThatItCannot(t *testing.T) {
 
 			var g Glance
 			s.Aim(&g, c, 1, request.OnlyKey())
-			if g.Fetch(); !g.Open() {
+			if g.Fetch(true); !g.Open() {
 				t.Fatalf("values of %d bytes: the key of %s is not at hand", size, line)
 			}
 			got := request.Read(&g, now, command.RESP3, make([]byte, 0, 1000))

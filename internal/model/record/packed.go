@@ -1,7 +1,5 @@
 package record
 
-import "bytes"
-
 // Packed is the fields of a whole record from some field on, for a reader that has no time for a Cursor.
 type Packed []byte
 
@@ -22,20 +20,4 @@ func (p Packed) CutShort() (name, value []byte, rest Packed) {
 func (p Packed) Cut() (name, value []byte, rest Packed) {
 	first, start, end, _ := split(p)
 	return p[first:start], p[start:end], p[end:]
-}
-
-// Value returns that of a field of a whole record.
-func (x *Indexed) Value(name []byte) ([]byte, bool) {
-	fields := Packed(x.Record[1:])
-	if x.HasIndex() {
-		fields = x.From(name).rest
-	} else if len(name) > 0 {
-		fields = skipBelow(fields, name)
-	}
-	if len(fields) > 0 {
-		if first, start, end, _ := split(fields); bytes.Equal(fields[first:start], name) {
-			return fields[start:end:end], true
-		}
-	}
-	return nil, false
 }

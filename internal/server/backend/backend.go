@@ -108,8 +108,10 @@ type Peek interface {
 type Glance interface {
 	kv.Reader
 	command.Stored
-	// Fetch is a hint that Open will come soon. It is best given a little after Aim.
-	Fetch()
+	// Fetch is a hint that Open will come soon, to read the whole key or not. It is best given a little after Aim.
+	Fetch(whole bool)
+	// FetchField is a hint of the one member that will be read. It is best given a little after Fetch.
+	FetchField(field []byte)
 	// Open reports whether the key is at hand. If so, Close must follow soon, since writes wait for it.
 	Open() bool
 	// Close reports whether the glance had all that it was asked for. If not, what it showed is wrong.

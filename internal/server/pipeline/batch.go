@@ -109,7 +109,15 @@ func (p *Pipeline) LookAhead(b *Batch) (found bool, err error) {
 	}
 	for i := range b.count {
 		if r := &b.requests[i]; r.replica != nil {
-			r.glance.Fetch()
+			whole, _ := r.lookup.Needs()
+			r.glance.Fetch(whole)
+		}
+	}
+	for i := range b.count {
+		if r := &b.requests[i]; r.replica != nil {
+			if _, field := r.lookup.Needs(); len(field) > 0 {
+				r.glance.FetchField(field)
+			}
 		}
 	}
 	return true, nil

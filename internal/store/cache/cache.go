@@ -34,7 +34,7 @@ type Cache struct {
 	seed   maphash.Seed
 	arena  *arena
 	shards []shard // a power of two of them
-	// tables has a copy of each shard's list of its table's pages, by which a slot can be asked for with no lock.
+	// tables has each shard's list of its table's pages, by which a slot can be asked for with no lock.
 	tables [maxShards]atomic.Pointer[array]
 }
 
@@ -87,10 +87,15 @@ func (c *Cache) Get(buffer *[]byte, chain view.ChainID, key []byte) ([]byte, Res
 	var p Probe
 	p.shard, p.name = c.locate(chain, key)
 	start := len(*buffer)
-	value, result := p.View(buffer)
+	var it Item
+	result := p.View(&it, buffer)
 	defer p.Done()
 	if result != Found {
 		return nil, result
+	}
+	value, ok := it.Whole()
+	if !ok {
+		return nil, MaybeEvicted
 	}
 	*buffer = append((*buffer)[:start], value...)
 	return slices.Clip((*buffer)[start:]), Found

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -150,7 +152,7 @@ func TestASmallCacheHasManyLocksAndWastesLittle(t *testing.T) {
 		}
 		var read Probe
 		c.Aim(&read, 0, []byte("read"))
-		read.View(new([]byte))
+		read.View(new(Item), new([]byte))
 		for i := range sizes {
 			if s, _ := c.locate(0, fmt.Append(nil, i)); s.mu.TryLock() {
 				s.mu.Unlock()
@@ -161,6 +163,118 @@ func TestASmallCacheHasManyLocksAndWastesLittle(t *testing.T) {
 		read.Done()
 		if heldUp > len(sizes)/10 || int64(held) < size*4/5 {
 			t.Errorf("in %d bytes, one read holds up the writes of %d keys in %d, and values take %d", size, heldUp, len(sizes), held)
+		}
+	}
+}
+
+func memberName(n int) []byte {
+	return fmt.Append([]byte{'h', byte(n * 37), byte(n / 4), 0}, n) // Some share a prefix.
+}
+
+// inventory has members with even numbers.
+func inventory(members int) record.Record {
+	ops := []kv.Op{{Kind: kv.Clear}, {Kind: kv.Put, Value: []byte("h")}}
+	for n := range members {
+		ops = append(ops, kv.Op{Kind: kv.Put, Field: memberName(2 * n), Value: fmt.Append(nil, n)})
+	}
+	return deltaOf(ops)
+}
+
+func deltaOf(ops []kv.Op) (delta record.Record) {
+	for _, delta = range record.Deltas(new(record.Record), ops) {
+	}
+	return delta
+}
+
+// field looks one up as a glance does.
+func field(c *Cache, key, name []byte) (value string, result Result) {
+	var p Probe
+	var it Item
+	c.Aim(&p, 1, key)
+	p.FetchHead()
+	p.FetchNear(name)
+	defer p.Done()
+	if result = p.View(&it, new([]byte)); result != Found {
+		return "", result
+	}
+	fields, sound := it.Near(name)
+	if !sound {
+		return "", MaybeEvicted
+	}
+	stored, _ := fields.Value(name)
+	return string(stored), Found
+}
+
+func modify(c *Cache, key []byte, delta record.Record) (patched bool) {
+	return c.Modify(new([]byte), 1, key, delta, func(whole []byte) []byte { return record.Patch(new(record.Record), whole, delta) })
+}
+
+func TestARecordThatIsPatchedInPartsStaysWhatMergingMakesIt(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int64{4 << 20, 2 << 30} { // In a small cache, items straddle pages.
+		c, random, patches := open(t, size), rand.New(rand.NewPCG(1, 2)), 0
+		for _, members := range []int{5, 40, 100, 1500} {
+			key, want := fmt.Append(nil, members), inventory(members)
+			c.Put(1, key, want)
+			for range 2000 {
+				ops := make([]kv.Op, 1+random.IntN(1<<random.IntN(5)))
+				for i := range ops {
+					ops[i] = kv.Op{Kind: kv.Put, Field: memberName(random.IntN(2 * members)), Value: make([]byte, random.IntN(1<<random.IntN(4)))}
+					switch random.IntN(20) {
+					case 0:
+						ops[i].Field = nil
+					case 1:
+						ops[i].Value = make([]byte, 120+random.IntN(20))
+					case 2, 3, 4, 5, 6, 7, 8, 9, 10:
+						ops[i].Kind, ops[i].Value = kv.Delete, nil
+					}
+				}
+				delta := deltaOf(ops)
+				if want = record.Merged(want, delta); modify(c, key, delta) {
+					patches++
+				}
+				name := memberName(random.IntN(2 * members))
+				value, _ := want.Fields().Packed().Value(name)
+				if got, result := field(c, key, name); result != Found || got != string(value) {
+					t.Fatalf("of %d members, %q is %q (%d), want %q", members, name, got, result, value)
+				}
+				if got, _ := c.Get(new([]byte), 1, key); !bytes.Equal(got, want) {
+					t.Fatalf("%d members are %q, want %q", members, got, want)
+				}
+			}
+		}
+		if patches < 2000 {
+			t.Errorf("only %d changes were patches", patches)
+		}
+	}
+}
+
+// A write that meets damage passes the item by, so its sound parts would go stale.
+func TestOnceAnyPartOfARecordIsFoundDamagedNoneIsServed(t *testing.T) {
+	t.Parallel()
+	const members = 60
+	key, whole := []byte("inventory"), inventory(members)
+	var changes []kv.Op
+	for n := range members {
+		changes = append(changes, kv.Op{Kind: kv.Put, Field: memberName(2 * n), Value: []byte("new")})
+	}
+	c := open(t, 2<<30)
+	for at := range headerBytes + len(key) + len(appendIndex(nil, whole)) + len(whole) {
+		c.DeleteChain(1)
+		c.Put(1, key, whole)
+		s, name := c.locate(1, key)
+		item := s.inFirstPage(s.slot(s.locate(name)))
+		item[at] ^= 1 << (at % 8)
+		for n := range members {
+			if got, result := field(c, key, memberName(2*n)); result != MaybeEvicted && got != fmt.Sprint(n) {
+				t.Fatalf("with byte %d damaged, member %d is %q (%d)", at, n, got, result)
+			}
+		}
+		modify(c, key, deltaOf(changes))
+		for n := range members {
+			if got, result := field(c, key, memberName(2*n)); result != MaybeEvicted {
+				t.Fatalf("with byte %d damaged, and after a write, member %d is %q (%d)", at, n, got, result)
+			}
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (c *Cache) IsProven(chain view.ChainID, key []byte) bool {
 	s, name := c.locate(chain, key)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	at, _ := s.find(new([]byte), name)
+	at := s.find(new(Item), new([]byte), name)
 	return at >= 0 && s.slot(at).use().rank() == proven
 }
 
@@ -59,7 +59,7 @@ func (c *Cache) Prove(chain view.ChainID, key []byte) {
 	s, name := c.locate(chain, key)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if at, _ := s.find(new([]byte), name); at >= 0 {
+	if at := s.find(new(Item), new([]byte), name); at >= 0 {
 		s.slot(at).setUse(s.now | proven)
 	}
 }
@@ -129,7 +129,7 @@ func (s *shard) used(from int, wanted func(view.ChainID) bool, yield func(view.C
 		if slot := s.slot(at); !slot.free() && slot.use().rank() != unread && wanted(slot.chain()) {
 			size := sizeOf(slot.class())
 			item = s.pool.read(item[:0], s.classes[slot.class()].items, int(slot.index)*size, min(size, headerBytes+UsedPrefixBytes))
-			yield(slot.chain(), item[headerBytes:min(len(item), headerBytes+int(le.Uint16(item)))])
+			yield(slot.chain(), item[headerBytes:min(len(item), headerBytes+int(le.Uint16(item[lengthsAt:])))])
 		}
 	}
 	return from+usedStepSlots < s.slots

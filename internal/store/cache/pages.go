@@ -115,12 +115,10 @@ func (p *pool) read(out []byte, a array, offset, size int) []byte {
 	return out
 }
 
-// write copies the parts into the array, one after another.
-func (p *pool) write(a array, offset int, parts ...[]byte) {
-	for _, part := range parts {
-		for len(part) > 0 {
-			n := copy(p.arena.at(a, offset), part)
-			part, offset = part[n:], offset+n
-		}
+// write copies bytes into the array.
+func (p *pool) write(a array, offset int, bytes []byte) {
+	for len(bytes) > 0 {
+		n := copy(p.arena.at(a, offset), bytes)
+		bytes, offset = bytes[n:], offset+n
 	}
 }

@@ -1,55 +1,111 @@
 package cache
 
 import (
+	"sync/atomic"
+	"unsafe"
+
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 )
 
-// Probe is a lookup in three steps: Aim, Fetch and View.
+// Probe is a lookup in steps: Aim; Fetch, or FetchHead and FetchNear; and View.
 //
-// A lookup waits for memory twice, for the slot and then for the item, and that is most of what it costs.
-// A caller with several keys takes each step for all of them in turn, so that they wait side by side.
+// A lookup waits for memory for the slot, then for the item, and in a long record for a field's part. That is most of what it
+// costs. A caller with several keys takes each step for all of them in turn, so that they wait side by side.
+//
+// The steps before View are hints, and take no lock. What they read may be changing, and only decides what is asked for.
 type Probe struct {
 	shard *shard
 	name
+	arena *arena
+	slots []slot // from its home to the end of that page of the table
+	item  []byte // as far as its first page goes
 }
 
-// Once it has seen so much of an item read, the processor fetches the rest by itself.
-const maxPrefetchedBytes = 2 << 10
+const (
+	// Once it has seen so much of an item read, the processor fetches the rest by itself.
+	maxPrefetchedBytes = 2 << 10
+	// usualHeadBytes have the head of a record of up to 2 KiB.
+	usualHeadBytes = 192
+)
 
 // Aim hashes the key, which it keeps, and asks for its slot.
 func (c *Cache) Aim(p *Probe, chain view.ChainID, key []byte) {
 	shard, name := c.hash(chain, key)
-	p.shard, p.chain, p.key, p.hash = &c.shards[shard], chain, key, name.hash
-	prefetch.Line(p.shard)
+	p.shard, p.name, p.arena, p.slots, p.item = &c.shards[shard], name, c.arena, nil, nil
+	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(p.shard)), unsafe.Offsetof(p.shard.admitted)))
 	if t := c.tables[shard].Load(); t != nil {
 		at := int(uint64(p.hash)*uint64(len(*t)*c.arena.pageSize.bytes()/slotBytes)>>32) * slotBytes
-		slots := c.arena.at(*t, at)
-		prefetch.Bytes(slots[:min(len(slots), 3*slotBytes)]) // A probe nearly always ends in these.
+		bytes := c.arena.at(*t, at)
+		p.slots = unsafe.Slice((*slot)(unsafe.Pointer(&bytes[0])), len(bytes)/slotBytes)
+		prefetch.Bytes(bytes[:min(len(bytes), 3*slotBytes)]) // A probe nearly always ends in these.
 	}
+}
+
+// guess sets the item that the key most likely has, if any, and returns that item's size.
+func (p *Probe) guess() (size int) {
+	for i := range p.slots {
+		s := &p.slots[i]
+		if class := s.class(); class == 0 {
+			break
+		} else if atomic.LoadUint32(&s.hash) == p.hash {
+			size = sizeOf(class)
+			_, start := p.arena.pageSize.split(int(atomic.LoadUint32(&s.index)) * size)
+			p.item = p.arena.from(page(atomic.LoadUint32((*uint32)(&s.page))), start)
+			p.item = p.item[:min(size, len(p.item))]
+			return size
+		}
+	}
+	return 0
 }
 
 // Fetch asks for the key's item.
 func (p *Probe) Fetch() {
-	if s := p.shard; s.mu.TryRLock() { // A hint is not worth a wait.
-		s.prefetchItem(p.hash)
-		s.mu.RUnlock()
+	if p.guess() > 0 {
+		prefetch.Bytes(p.item[:min(len(p.item), maxPrefetchedBytes)])
 	}
 }
 
-// View is Get with no copy: it appends to spare only if the item straddles pages. Done must follow soon,
-// whatever the result. Until then the value is valid, writers to its shard wait, and the caller must not use the cache.
-func (p *Probe) View(spare *[]byte) ([]byte, Result) {
+// FetchHead asks for the key's item if that is short, and otherwise for its head.
+func (p *Probe) FetchHead() {
+	const longKey = 128
+	switch size := p.guess(); {
+	case size == 0:
+	case size < minIndexed+longKey || size > len(p.item): // One that straddles pages is copied whole.
+		prefetch.Bytes(p.item[:min(len(p.item), maxPrefetchedBytes)])
+		p.item = nil
+	default:
+		prefetch.Bytes(p.item[:usualHeadBytes])
+	}
+}
+
+// FetchNear follows FetchHead, and asks for the part that has a field.
+func (p *Probe) FetchNear(field []byte) {
+	if p.item == nil {
+		return
+	}
+	var it Item
+	if _, ok := it.parse(p.item); ok {
+		part := it.partOf(field)
+		end := it.end(part)
+		start := min(it.start(part), end)
+		prefetch.Bytes(it.value[start:min(end, start+maxPrefetchedBytes)])
+	}
+}
+
+// View finds the key's item, and appends it to spare only if it straddles pages. Done must follow soon,
+// whatever the result. Until then the item is valid, writers to its shard wait, and the caller must not use the cache.
+func (p *Probe) View(it *Item, spare *[]byte) Result {
 	s := p.shard
 	s.mu.RLock()
-	switch at, value := s.find(spare, p.name); {
-	case at >= 0:
-		s.noteUse(s.slot(at))
-		return value, Found
+	switch {
+	case s.find(it, spare, p.name) >= 0:
+		s.noteUse(it.slot)
+		return Found
 	case s.evictions > 0 || s.spoiled.Load():
-		return nil, MaybeEvicted
+		return MaybeEvicted
 	}
-	return nil, Absent
+	return Absent
 }
 
 // Done ends a View.
@@ -65,7 +121,7 @@ func (p *Probe) FetchLonger(bytes int) bool {
 		if slot := s.slot(at); slot.hash == p.hash && slot.chain() == p.chain {
 			item := s.inFirstPage(slot)
 			prefetch.Bytes(item[:min(len(item), maxPrefetchedBytes)])
-			return slot.class() > classOf(headerBytes+len(p.key)+bytes) || int(le.Uint16(item[2:])) > bytes
+			return slot.class() > classOf(headerBytes+len(p.key)+bytes) || int(le.Uint16(item[lengthsAt+2:])) > bytes
 		}
 	}
 	return false
@@ -74,18 +130,5 @@ func (p *Probe) FetchLonger(bytes int) bool {
 func (s *shard) prefetchSlot(hash uint32) {
 	if s.slots > 0 {
 		prefetch.Line(s.slot(s.home(hash)))
-	}
-}
-
-func (s *shard) prefetchItem(hash uint32) {
-	for at := s.home(hash); s.slots > 0; at = s.after(at) {
-		slot := s.slot(at)
-		if slot.free() {
-			return
-		} else if slot.hash == hash {
-			item := s.inFirstPage(slot)
-			prefetch.Bytes(item[:min(len(item), maxPrefetchedBytes)])
-			return
-		}
 	}
 }

@@ -3,7 +3,6 @@ package cache
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -23,11 +22,11 @@ type shard struct {
 
 	admitted, tickBytes int // A tick ends once so many bytes have come in.
 
-	evictions uint64
-	spoiled   atomic.Bool // an item has failed its checksum, and is as good as evicted
-	classes   [classCount]class
-	scratch   []byte
-	published *atomic.Pointer[array] // see Cache.tables
+	evictions      uint64
+	spoiled        atomic.Bool // an item has failed its checksum, and is as good as evicted
+	classes        [classCount]class
+	scratch, index []byte
+	published      *atomic.Pointer[array] // see Cache.tables
 }
 
 // name is a key that is being looked for.
@@ -36,12 +35,6 @@ type name struct {
 	key   []byte
 	hash  uint32
 }
-
-// An item is the lengths of its key and value (2 bytes each), its hash (4), a checksum of its key and value (4), the key, and the value.
-// The cache is most of a node's memory, and no scrub looks at it, so a bit that flips there must show when it is read.
-const headerBytes = 12
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 var le = binary.LittleEndian
 
@@ -106,8 +99,8 @@ func (s *shard) inFirstPage(slot *slot) []byte {
 	return rest[:min(size, len(rest))]
 }
 
-// find returns the key's slot or -1, and its value where it lies. It appends to spare an item that straddles pages.
-func (s *shard) find(spare *[]byte, n name) (at int, value []byte) {
+// find returns the key's slot or -1, and sets its item. It appends to spare an item that straddles pages.
+func (s *shard) find(it *Item, spare *[]byte, n name) (at int) {
 	for at := s.home(n.hash); s.slots > 0; at = s.after(at) {
 		slot := s.slot(at)
 		if slot.free() {
@@ -120,21 +113,20 @@ func (s *shard) find(spare *[]byte, n name) (at int, value []byte) {
 			*spare = s.pool.read(*spare, s.classes[slot.class()].items, int(slot.index)*size, size)
 			item = (*spare)[len(*spare)-size:]
 		}
-		keyEnd := headerBytes + int(le.Uint16(item))
-		if end := keyEnd + int(le.Uint16(item[2:])); end > size || crc32.Checksum(item[headerBytes:end], castagnoli) != le.Uint32(item[8:]) {
+		if key, ok := it.parse(item[:size:size]); !ok || it.headSum() != le.Uint32(item) {
 			s.spoiled.Store(true)
-		} else if bytes.Equal(item[headerBytes:keyEnd], n.key) {
-			return at, item[keyEnd:end:end]
+		} else if bytes.Equal(key, n.key) {
+			it.shard, it.slot = s, slot
+			return at
 		}
 	}
-	return -1, nil
+	return -1
 }
 
 // locate is find for a caller that has the lock to itself, and no use for the value.
 func (s *shard) locate(n name) int {
 	s.scratch = s.scratch[:0]
-	at, _ := s.find(&s.scratch, n)
-	return at
+	return s.find(new(Item), &s.scratch, n)
 }
 
 func (s *shard) put(n name, value []byte) { s.putAt(s.locate(n), n, value) }
@@ -144,7 +136,10 @@ func (s *shard) putAt(at int, n name, value []byte) {
 	if len(n.key)+len(value) > MaxBytes {
 		panic("cache: an item is too large")
 	}
-	class := classOf(headerBytes + len(n.key) + len(value))
+	if s.index = appendIndex(s.index[:0], value); len(n.key)+len(s.index)+len(value) > MaxBytes {
+		s.index = s.index[:0]
+	}
+	class := classOf(headerBytes + len(n.key) + len(s.index) + len(value))
 	if at < 0 || s.slot(at).class() != class {
 		var used use
 		if at >= 0 {
@@ -164,17 +159,24 @@ func (s *shard) putAt(at int, n name, value []byte) {
 		s.keys++
 		c.count++
 	}
-	var header [headerBytes]byte
-	le.PutUint16(header[:], uint16(len(n.key)))
-	le.PutUint16(header[2:], uint16(len(value)))
-	le.PutUint32(header[4:], n.hash)
-	le.PutUint32(header[8:], crc32.Update(crc32.Checksum(n.key, castagnoli), castagnoli, value))
-	if item := s.inFirstPage(s.slot(at)); len(item) == sizeOf(class) {
-		copy(item, header[:])
-		copy(item[headerBytes:], n.key)
-		copy(item[headerBytes+len(n.key):], value)
-	} else {
-		s.pool.write(s.classes[class].items, int(s.slot(at).index)*sizeOf(class), header[:], n.key, value)
+	item := s.inFirstPage(s.slot(at))
+	straddles := len(item) < sizeOf(class)
+	if straddles {
+		s.scratch = slices.Grow(s.scratch[:0], sizeOf(class))
+		item = s.scratch[:sizeOf(class)]
+	}
+	le.PutUint16(item[lengthsAt:], uint16(len(n.key)))
+	le.PutUint16(item[lengthsAt+2:], uint16(len(value)))
+	le.PutUint32(item[hashAt:], n.hash)
+	item[countAt] = byte(len(s.index) / entryBytes)
+	var it Item
+	key, _ := it.parse(item)
+	copy(key, n.key)
+	copy(it.index, s.index)
+	copy(it.value, value)
+	it.seal()
+	if straddles {
+		s.pool.write(s.classes[class].items, int(s.slot(at).index)*sizeOf(class), item)
 	}
 }
 
@@ -220,7 +222,7 @@ func (s *shard) growTable() bool {
 		clear(s.pool.arena.at(s.table, page*pageBytes))
 	}
 	s.spread(oldSlots)
-	s.published.Store(new(slices.Clone(s.table)))
+	s.published.Store(new(s.table)) // The table only grows, so the pages that this lists never change.
 	return true
 }
 
@@ -270,7 +272,7 @@ func (s *shard) removeItem(class uint8, index uint32) {
 	if c.count--; int(index) != c.count {
 		s.scratch = s.pool.read(s.scratch[:0], c.items, c.count*size, size)
 		s.pool.write(c.items, int(index)*size, s.scratch)
-		at := s.home(le.Uint32(s.scratch[4:]))
+		at := s.home(le.Uint32(s.scratch[hashAt:]))
 		for s.slot(at).class() != class || int(s.slot(at).index) != c.count {
 			at = s.after(at)
 		}
