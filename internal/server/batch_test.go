@@ -1,0 +1,93 @@
+package server
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/server/backend"
+)
+
+func TestReadsThatShareALookAtTheClockAreEachConfirmed(t *testing.T) { // R1
+	for _, node := range []string{"c", "d"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			client := c.connect(node).send("SET a 1", "SET b 2").want("+OK", "+OK")
+			c.chains[0].hold()
+			c.chains[0].unconfirm.Store(1 << 30)
+			client.send("GET a", "GET b", "STRLEN a", "HLEN a", "EXISTS b", "PING", "GET a")
+			client.want("$1 1", "-UNAVAILABLE...", ":1", "-WRONGTYPE...", "-UNAVAILABLE...", "+PONG", "$1 1")
+		})
+	}
+}
+
+func TestAQueuedReadKeepsItsWordsWhileTheInputMovesOn(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		writer := c.connect("a").send("HSET b f0 0 f1 1 f2 2").want(":3")
+		c.chains[0].hold()
+		writer.send("HSET b f3 3")
+		c.chains[0].wantWaiting(t, 1, 0)
+		client := c.connect("b")
+		for i := range 3 {
+			client.send(fmt.Sprint("HGET b f", i))
+			time.Sleep(time.Millisecond)
+		}
+		c.chains[0].commit()
+		client.want("$1 0", "$1 1", "$1 2")
+	})
+}
+
+// blind is a replica at which no glance opens, so every read takes the general path.
+type blind struct{ backend.Replica }
+
+type closedGlance struct{ backend.Glance }
+
+func (closedGlance) Open() bool { return false }
+
+func (b blind) Aim(_ backend.Glance, key []byte) backend.Glance {
+	return closedGlance{b.Replica.Aim(nil, key)}
+}
+
+func TestAPipelineGetsTheSameRepliesOnTheShortPathAsOnTheGeneralOne(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+	var script []string
+	for range 1500 {
+		key, member := pick("t1:", "t2:", "shared:", "drop:")+pick("{a}", "{b}"), pick(" f", " g", " h")
+		switch random.IntN(20) {
+		case 0:
+			script = append(script, pick("HELLO 2", "HELLO 3", "CLIENT CACHING YES", "PING", "AUTH root p", "AUTH root p",
+				"AUTH t1 p", "AUTH t2 p", "AUTH viewer p", "AUTH nobody p", "AUTH root wrong"))
+		case 1:
+			script = append(script, "MULTI", "GET "+key, pick("EXEC", "DISCARD"))
+		case 2, 3, 4:
+			script = append(script, pick("INCR "+key, "HINCRBY "+key+"h"+member+" 1", "SADD "+key+"s"+member, "DEL "+key+"s"))
+		default:
+			script = append(script, pick("GET "+key, "GET "+key+"h", "HGET "+key+"h"+member, "HGETALL "+key+"h", "HLEN "+key+"h",
+				"SISMEMBER "+key+"s"+member, "SMEMBERS "+key+"s", "HMGET "+key+"h f g", "TYPE "+key, "HGET "+key))
+		}
+	}
+	var replies [2][]string
+	for path := range replies {
+		asTenants(t, func(t *testing.T, c *cluster, as func(string) *client) {
+			for _, n := range c.nodes {
+				if path == 1 {
+					n.replicas = [2]backend.Replica{blind{n.replicas[0]}, blind{n.replicas[1]}}
+				}
+			}
+			client := as("root")
+			for requests := range slices.Chunk(script, 50) {
+				client.send(requests...)
+				for range requests {
+					replies[path] = append(replies[path], client.reply())
+				}
+			}
+		})
+	}
+	for i, reply := range replies[0] {
+		if reply != replies[1][i] {
+			t.Fatalf("request %d, %s, got %q, and on the general path %q", i, script[i%len(script)], reply, replies[1][i])
+		}
+	}
+}
