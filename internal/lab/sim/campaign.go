@@ -16,7 +16,9 @@ const maxFailures = 10
 type Campaign struct {
 	Options
 	First, Seeds uint64
-	Workers      int
+	// Stride is the distance from one seed to the next, if that is not 1.
+	Stride  uint64
+	Workers int
 	// Finished, if set, is told of each seed, by one worker at a time.
 	Finished func(Result)
 }
@@ -48,7 +50,7 @@ func (c Campaign) Run(ctx context.Context) Summary {
 				if i >= c.Seeds {
 					return
 				}
-				result := Run(c.First+i, c.Options)
+				result := Run(c.First+i*max(c.Stride, 1), c.Options)
 				mu.Lock()
 				if summary.add(result); len(summary.Failures) >= maxFailures {
 					stop()

@@ -18,6 +18,10 @@ import (
 // mutantSeeds is how many seeds the simulator gets to catch a broken rule.
 const mutantSeeds = 30_000
 
+// Seeds that are storiesRepeat apart play the same stories. So if a mutant's seed is stale, alikeSeeds of its kind are
+// tried first. For a mutant that only a rare story catches, each of those is worth a hundred others.
+const storiesRepeat, alikeSeeds = 256, 2000
+
 // catchingSeeds has a seed that once caught each mutant. It only saves time, and may be stale or lack some.
 const catchingSeeds = "testdata/catching-seeds"
 
@@ -63,11 +67,14 @@ func TestEachBrokenRuleIsCaught(t *testing.T) {
 
 			began := time.Now()
 			mu.Lock()
-			likely := known[m.rule]
+			likely, isKnown := known[m.rule]
 			mu.Unlock()
-			seed, check, output := searchSeeds(t, binary, m.number, likely%mutantSeeds, 1)
+			seed, check, output := searchSeeds(t, binary, m.number, likely, 1, 1)
+			if check == "" && isKnown {
+				seed, check, output = searchSeeds(t, binary, m.number, likely%storiesRepeat, alikeSeeds, storiesRepeat)
+			}
 			if check == "" {
-				seed, check, output = searchSeeds(t, binary, m.number, 0, mutantSeeds)
+				seed, check, output = searchSeeds(t, binary, m.number, 0, mutantSeeds, 1)
 			}
 			if check == "" {
 				t.Fatalf("not caught:\n%s", output)
@@ -84,8 +91,8 @@ func TestEachBrokenRuleIsCaught(t *testing.T) {
 }
 
 // searchSeeds plays seeds with a mutant switched on, until one fails a check.
-func searchSeeds(t *testing.T, binary string, mutant int, first, count uint64) (seed uint64, check string, output []byte) {
-	cmd := exec.CommandContext(t.Context(), binary, "-test.run=^TestSeeds$", fmt.Sprint("-first=", first), fmt.Sprint("-seeds=", count))
+func searchSeeds(t *testing.T, binary string, mutant int, first, count, stride uint64) (seed uint64, check string, output []byte) {
+	cmd := exec.CommandContext(t.Context(), binary, "-test.run=^TestSeeds$", fmt.Sprint("-first=", first), fmt.Sprint("-seeds=", count), fmt.Sprint("-stride=", stride))
 	cmd.Env = append(os.Environ(), fmt.Sprint(mutantVariable, "=", mutant), "GOGC=400")
 	output, _ = cmd.CombinedOutput()
 	found := caught.FindSubmatch(output)

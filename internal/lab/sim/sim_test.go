@@ -11,6 +11,7 @@ import (
 var (
 	seeds     = flag.Uint64("seeds", 400, "how many seeds TestSeeds runs")
 	firstSeed = flag.Uint64("first", 0, "the first seed that TestSeeds runs")
+	stride    = flag.Uint64("stride", 1, "the distance between the seeds that TestSeeds runs")
 	long      = flag.Bool("long", false, "also run the tests that take minutes")
 )
 
@@ -18,7 +19,7 @@ var (
 func TestSeeds(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	summary := Campaign{First: *firstSeed, Seeds: *seeds, Workers: runtime.GOMAXPROCS(0), Finished: func(r Result) {
+	summary := Campaign{First: *firstSeed, Seeds: *seeds, Stride: *stride, Workers: runtime.GOMAXPROCS(0), Finished: func(r Result) {
 		if r.Failure != nil {
 			stop()
 		}
