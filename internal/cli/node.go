@@ -55,7 +55,7 @@ type NodeCommand struct {
 	// Round trades a write's latency for CPU: it waits for up to seven rounds on its way down a chain of five and back, and has 25 ms.
 	// With 0, the median write fell from 9 ms to between 2 and 5, and a node did 20 to 35% less for its CPU (journal/switches.md).
 	// The default is long since no player notices 12 ms. Shorten it if clients wait for one write after another, and there is CPU to spare.
-	Round time.Duration `default:"2.5ms" help:"How often a busy node passes writes on; 0 for at once. It syncs its log in every other round. Shorter rounds make writes quicker, and cost more CPU. Give every node the same."`
+	Round time.Duration `default:"4ms" env:"XROUND" help:"How often a busy node passes writes on; 0 for at once. It syncs its log in every other round. Shorter rounds make writes quicker, and cost more CPU. Give every node the same."`
 	nodeSecurity
 	relayFlag
 }

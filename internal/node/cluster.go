@@ -106,6 +106,12 @@ func (n *node) holdLinks(on bool) {
 	}
 }
 
+func (n *node) sendHeld() {
+	if c := n.cluster.Load(); c != nil {
+		c.mesh.FlushAll()
+	}
+}
+
 func (n *node) join(m *view.Map) *cluster {
 	c := &cluster{short: map[view.ChainID]bool{}}
 	c.found = n.store.Chains()

@@ -6,13 +6,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
-	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
@@ -81,20 +79,9 @@ func (e diskEvents) Synced(id view.ChainID, ticket uint64) {
 	e.node.synced = append(e.node.synced, upcoming{replica: r, prospect: chain.Prospect{Ticket: ticket}})
 }
 
-// afterSync leaves the replicas' messages queued. They go out together, in rounds.afterSync.
 func (n *node) afterSync(entries int) {
-	for group := range slices.Chunk(n.synced, peer.GroupSize) {
-		expect(group)
-		at := now()
-		for _, u := range group {
-			r, ticket := u.replica, u.prospect.Ticket
-			if !r.tryStep(func(logic *chain.Replica) { logic.Synced(at, ticket) }) {
-				r.post(func(logic *chain.Replica) { logic.Synced(now(), ticket) })
-			}
-		}
-	}
+	n.rounds.afterSync(n.synced, entries)
 	n.synced = n.synced[:0]
-	n.rounds.afterSync(entries)
 }
 
 func (e diskEvents) Failed(err error) { e.node.check(err) }

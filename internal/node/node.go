@@ -139,7 +139,8 @@ func Run(ctx context.Context, options Options) error {
 		lookups:           lookups{semaphore: make(chan struct{}, maxLookups)},
 	}
 	n.pairs = chain.NewPairs(pairHost{n}, &n.clock, newIncarnation())
-	n.rounds = newRounds(n.Round, n.holdLinks, func() bool { return n.store.Backlog() > 0 })
+	n.startRounds()
+	defer n.loop.Close()
 	var listeners [view.PeerPort + 1]net.Listener
 	for port := range view.PeerPort + 1 {
 		network := transport.Network(transport.TCP{})
@@ -164,6 +165,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer n.store.Close()
+	defer n.rounds.stop()
 	n.copiesIn, n.copiesOut, n.backups = n.newCopies(), n.newCopies(), n.newCopyStream()
 	n.movesIn, n.movesOut = n.newLeisure(quietMoveShare), n.newLeisure(quietMoveShare)
 	// Only now, holding the folder's lock, is it certain that the last process has ended (L3).
@@ -191,8 +193,6 @@ func Run(ctx context.Context, options Options) error {
 		OnNearby: n.nearby.answer, Dir: n.Dir, Traffic: n.trafficMeter(),
 	})
 	n.courier = courier.NewCourier(n.Info.Name, n, n.Logger)
-	n.loop = eventloop.New()
-	defer n.loop.Close()
 	n.flusher = n.loop.NewTask()
 	n.flusher.Start(n.flush)
 	n.server = server.New(server.Options{Name: n.Info.Name, Zone: n.Info.Zone, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users,

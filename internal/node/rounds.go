@@ -1,78 +1,103 @@
 package node
 
 import (
-	"runtime"
-	"time"
+	"slices"
+	"sync"
 
-	"github.com/tallow-arcade/picket/internal/sys/pace"
+	"github.com/tallow-arcade/picket/internal/net/peer"
+	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/server/eventloop"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
-// rounds batches a node's writes, on the disk and on the links together.
+// rounds has the log and the links keep to the event loop's pace.Schedule.
 //
-// A sync or a packet costs far more in system calls and wake-ups than the entries that it carries.
-// So on a busy node, entries and durable marks wait in the links' queues, and the log's goroutine
-// works in rounds, of which every other one has a group commit:
-//
-//	send the entries ─► sync them ─► send the marks ─► sleep ─► send both ─► sleep
-//
-// A group commit takes two syncs (D4), so that makes one for each round. A write waits for the links at each hop, but
-// for the disks only once, which is why they can take the longer turn. With so many entries that the syncs hardly
-// count, every round has a group commit.
-//
-// On a quiet node nothing is held back, and the log syncs as soon as it has an entry. A pace.Governor chooses.
+// On a quiet node the log syncs as soon as it has an entry, and the replicas hear of that at once. On a busy one the log
+// starts a sync once in a round. The replicas hear of it in the next exchange, and only then make its keys dirty (W3).
+// From that exchange until the next sync begins the links hold nothing back, so each member's sync has the same entries.
 type rounds struct {
-	period time.Duration // or 0, for no rounds
-	// hold sends what the links have held back, and says whether they are to hold back more.
-	hold func(bool)
-	// unsynced reports whether the log has entries to sync, and so will call afterSync again.
-	unsynced func() bool
-	// overdue runs during a group commit, so that the links never wait long for a slow disk.
-	overdue *time.Timer
+	links links
+	// noteWrites is eventloop.Loop.NoteWrites.
+	noteWrites func(entries int) (inRounds bool)
+	tell       func([]upcoming)
+	maySync    wait.Signal
 
-	governor pace.Governor
-	began    time.Time // the last group commit
-	spanned  int       // how many rounds its entries had gathered for
+	mu      sync.Mutex
+	untold  []upcoming
+	missed  bool // there has been an exchange since the log was last let go
+	stopped bool
 }
 
-// manyEntries in a round bring the cost of a group commit below a tenth of their own.
-const manyEntries = 200
-
-func newRounds(period time.Duration, hold func(bool), unsynced func() bool) *rounds {
-	r := &rounds{period: period, hold: hold, unsynced: unsynced}
-	r.overdue = time.AfterFunc(time.Hour, r.send)
-	r.overdue.Stop()
-	return r
+// links are a node's, as its rounds use them.
+type links interface {
+	// holdLinks sends all that is queued, and says whether entries are to wait from now on.
+	holdLinks(bool)
+	// sendHeld sends all that is queued.
+	sendHeld()
 }
 
-// afterSync returns when the next group commit is due. The log's goroutine calls it after each.
-func (r *rounds) afterSync(entries int) {
-	r.overdue.Stop()
-	busy := r.period > 0 && r.governor.Observe(time.Now(), entries)
-	r.hold(busy)
-	if !busy {
-		return
+func (n *node) startRounds() {
+	n.loop = eventloop.New()
+	n.rounds = &rounds{links: n, noteWrites: n.loop.NoteWrites, tell: tellSynced, maySync: wait.NewSignal()}
+	n.loop.KeepRounds(n.Round, n.rounds.exchange, n.rounds.beginSync)
+}
+
+// afterSync takes what a group commit has synced, and returns when the next is due. The log's goroutine calls it.
+func (r *rounds) afterSync(synced []upcoming, entries int) {
+	r.mu.Lock()
+	r.untold = append(r.untold, synced...)
+	waits := !r.stopped && r.noteWrites(entries)
+	if !waits || r.missed { // The other members' keys are dirty already.
+		r.tellUntold()
+		r.links.sendHeld()
 	}
-	if entries >= manyEntries*r.spanned {
-		r.spanned = 1
-	} else {
-		r.spanned = 2
-		if rest := r.period - time.Since(r.began)/2; 2*rest > r.period { // After a slow sync, the next send is soon enough.
-			time.Sleep(rest)
-			r.hold(true)
+	r.mu.Unlock()
+	if waits {
+		<-r.maySync
+		r.mu.Lock()
+		r.missed = false
+		r.mu.Unlock()
+	}
+}
+
+func (r *rounds) exchange() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.missed = true
+	r.tellUntold()
+	r.links.holdLinks(false)
+}
+
+func (r *rounds) beginSync(inRounds bool) {
+	r.maySync.Wake()
+	r.links.holdLinks(inRounds)
+}
+
+// stop must come before the loop or the store closes. From then on the log waits for nothing.
+func (r *rounds) stop() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stopped = true
+	r.tellUntold()
+	r.maySync.Wake()
+}
+
+func (r *rounds) tellUntold() {
+	r.tell(r.untold)
+	clear(r.untold)
+	r.untold = r.untold[:0]
+}
+
+// tellSynced leaves the replicas' messages queued.
+func tellSynced(synced []upcoming) {
+	for group := range slices.Chunk(synced, peer.GroupSize) {
+		expect(group)
+		at := now()
+		for _, u := range group {
+			r, ticket := u.replica, u.prospect.Ticket
+			if !r.tryStep(func(logic *chain.Replica) { logic.Synced(at, ticket) }) {
+				r.post(func(logic *chain.Replica) { logic.Synced(now(), ticket) })
+			}
 		}
-	}
-	time.Sleep(time.Duration(r.spanned)*r.period - time.Since(r.began))
-	// A goroutine that a timer wakes inherits an old time slice. Go's monitor thread would then take its processor away
-	// during the sync, and go on to poll every 20 µs. Yielding starts a new slice (journal/write-path.md).
-	runtime.Gosched()
-	r.began = time.Now()
-	r.send()
-}
-
-// send flushes the links. They hold back what follows only if a sync is to come, which will send it.
-func (r *rounds) send() {
-	more := r.unsynced()
-	if r.hold(more); more {
-		r.overdue.Reset(r.period)
 	}
 }

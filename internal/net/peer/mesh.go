@@ -124,6 +124,11 @@ func (m *Mesh) FlushDue() bool {
 // leaves entries, durable marks and commit points in their queues, unless an urgent message goes the same way.
 func (m *Mesh) Hold(on bool) {
 	m.holding.Store(on)
+	m.FlushAll()
+}
+
+// FlushAll is Flush, and also sends what is held back.
+func (m *Mesh) FlushAll() {
 	m.urgent.flush()
 	m.patient.flush()
 }
@@ -131,7 +136,7 @@ func (m *Mesh) Hold(on bool) {
 // mayWait reports whether a message is part of the steady flow of writes. Reads, leases and
 // changes of view wait for the other messages, so those are never held back.
 func mayWait(m *chain.Message) bool {
-	return (m.Kind == chain.Append || m.Kind == chain.Commit) && !m.Opening
+	return m.Kind == chain.Append && !m.Opening
 }
 
 // linkSet is a list of links to flush.

@@ -15,7 +15,7 @@ const (
 	// worthAWake is the work that must be waiting for each busy worker before another of the crew is woken, which costs about half of it.
 	worthAWake = 40 * time.Microsecond
 	// helpAfter is how long the workers may be busy without a break before one joins them whom their load did not call for.
-	helpAfter = beat
+	helpAfter = 2 * timeSlice
 	// These replace the last two while a small crew has only patient work waiting. A helper starts with
 	// cold caches, and takes the replicas' memory from the leader's, which costs far more than its wake-up does.
 	worthAWakeIfPatient = timeSlice

@@ -125,18 +125,22 @@ func epollNow(epoll int, events []unix.EpollEvent) []unix.EpollEvent {
 // keepCoreFor bounds a wait in the kernel, so that all the threads of an idle process go to sleep.
 const keepCoreFor = 5 * time.Millisecond
 
-// await returns when a socket has an event, or the bell rings.
-func (p *poller) await(keepCore bool) {
-	if !keepCore {
+// await returns when a socket has an event, the bell rings, or the time that is left has passed.
+func (p *poller) await(keepCore bool, left time.Duration) {
+	switch {
+	case keepCore && left < never:
+		block(p.sockets, left)
+	case left < never:
+		p.gateFile.SetReadDeadline(time.Now().Add(left))
 		p.park()
-	} else if !block(p.sockets, keepCoreFor) {
+		p.gateFile.SetReadDeadline(time.Time{})
+	case !keepCore:
+		p.park()
+	case !block(p.sockets, keepCoreFor):
 		p.park()
 		runtime.Gosched() // This thread was the one that watched Go's timers and sockets. That wakes another to do so.
 	}
 }
-
-// awaitFor is await with a time limit.
-func (p *poller) awaitFor(d time.Duration) { block(p.sockets, d) }
 
 // sleep does not use Go's timers, which round up to a millisecond.
 func (p *poller) sleep(d time.Duration) { block(p.urgent, d) }

@@ -23,11 +23,10 @@ func rouse(*atomic.Uint32)                       {}
 func (*socket) setPatient(bool) error { return nil }
 func (*events) full() bool            { return false }
 
-func (*poller) poll(*events, bool)     {}
-func (*poller) heedPatient(bool)       {}
-func (*poller) awaitFor(time.Duration) {}
-func (*poller) await(bool)             {}
-func (*poller) ring()                  {}
-func (*poller) silence()               {}
-func (*poller) sleep(time.Duration)    {}
-func (*poller) close()                 {}
+func (*poller) poll(*events, bool)        {}
+func (*poller) heedPatient(bool)          {}
+func (*poller) await(bool, time.Duration) {}
+func (*poller) ring()                     {}
+func (*poller) silence()                  {}
+func (*poller) sleep(time.Duration)       {}
+func (*poller) close()                    {}

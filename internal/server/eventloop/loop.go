@@ -6,7 +6,7 @@
 //
 //   - When there is more work than the leader can do, helpers take tasks from the same
 //     queue, up to one worker for each core. They rest while it is empty (crew.go).
-//   - Busy connections whose clients do not wait for each reply are polled on a beat (cadence.go).
+//   - Busy connections whose clients do not wait for each reply are polled on a beat (patience.go, timing.go).
 //   - When many connections each send a little, the leader polls at intervals, so that one
 //     wake-up serves several of them (coalesce.go). Input on an urgent connection cuts an interval short.
 //   - A task that has to wait, or to do something slow, first detaches from the loop. It keeps
@@ -16,12 +16,14 @@
 package eventloop
 
 import (
+	"context"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/sys/pace"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
@@ -30,6 +32,8 @@ const (
 	timeSlice = 250 * time.Microsecond
 	// pollAmidBeat is how often the other sockets are polled while a beat's tasks run.
 	pollAmidBeat = 100 * time.Microsecond
+	// missedAfter is how late a beat is when a helper takes the leader to be held up.
+	missedAfter = time.Millisecond
 	// stallAfter is the watchdog's period, and how long a task may run before the watchdog detaches it.
 	stallAfter = 5 * time.Millisecond
 	// spareCores is how many the workers must leave to other goroutines, if the leader is to keep its own. See pause.
@@ -57,9 +61,7 @@ type Loop struct {
 	rousings         atomic.Uint32
 
 	coalescer coalescer
-	cadence   cadence
-	onBeat    bool // the patient connections wait for nextBeat
-	nextBeat  time.Duration
+	timing
 }
 
 // role is what kind of goroutine runs a task.
@@ -81,6 +83,8 @@ type worker struct {
 // New starts a loop.
 func New() *Loop {
 	l := &Loop{epoch: time.Now(), bell: wait.NewSignal(), crew: newCrew()}
+	l.pace = pace.NewSchedule(0)
+	l.setTimeOfDay()
 	l.called.L = &l.mu
 	go l.lead()
 	return l
@@ -137,15 +141,16 @@ func (l *Loop) rest() {
 	for l.onBeat && l.crew.size > 1 && !l.dozing && l.freeCores() > spareCores {
 		before := l.rousings.Load()
 		l.dozing = true
+		left := max(l.untilDue(), 0) + missedAfter
 		l.mu.Unlock()
-		doze(&l.rousings, before, beat)
+		doze(&l.rousings, before, left)
 		l.relock()
 		if l.rousings.Load() != before || l.closed {
 			return
 		}
 		l.dozing = false
 		l.readClock()
-		if l.onBeat && l.now >= l.nextBeat+beat {
+		if l.onBeat && l.untilDue() <= -missedAfter {
 			l.helpers++
 			return
 		}
@@ -178,32 +183,30 @@ func (l *Loop) freeCores() int { return l.crew.cores - 1 - l.helpers }
 // costs more than most turns do. Otherwise it parks in Go's poller. It does that even if it has work, because Go
 // looks at the network only when it has nothing to run, and would leave the messages about leases unread.
 func (l *Loop) pause(idle bool) {
-	p, rest := l.poller, l.coalescer.rest(l.now)
+	p, rest, left := l.poller, l.coalescer.rest(l.now), l.untilDue()
 	keepCore := l.freeCores() >= spareCores
-	l.asleep = idle && rest <= 0
+	rests := idle && left > 0
+	l.asleep = rests && rest <= 0
 	switch {
-	case p == nil && idle:
+	case p == nil && rests && left == never:
 		l.unlocked(func() { <-l.bell })
+	case p == nil && rests:
+		l.unlocked(func() { l.bell.Wait(context.Background(), left) })
 	case p == nil:
 		l.unlocked(runtime.Gosched)
-	case l.asleep && l.onBeat:
-		if left := l.nextBeat - l.now; left > 0 {
-			l.unlocked(func() { p.awaitFor(left) })
-		}
-		if !l.asleep {
-			p.silence()
-		}
 	case l.asleep || !keepCore:
 		if !l.asleep {
 			p.ring() // so that it only passes through
+			left = never
 		}
-		l.unlocked(func() { p.await(keepCore) })
+		keepCore = keepCore || l.asleep && l.onBeat
+		l.unlocked(func() { p.await(keepCore, left) })
 		if !l.asleep {
 			p.silence()
 		}
 	}
-	if idle && rest > 0 {
-		l.unlocked(func() { p.sleep(rest) })
+	if rests && rest > 0 {
+		l.unlocked(func() { p.sleep(min(rest, left)) })
 	}
 	l.asleep, l.now = false, time.Since(l.epoch)
 	if idle {
@@ -226,39 +229,31 @@ func (l *Loop) interrupt() {
 // poll queues the tasks whose sockets have input, and reports whether any task is ready.
 // It lets go of the lock while it asks the kernel, which for hundreds of sockets takes as long as several tasks do.
 func (l *Loop) poll(w *worker) bool {
-	p := l.poller
-	if p == nil || l.closed {
+	if l.closed {
 		return !l.ready.empty()
 	}
-	patientToo := l.keepBeat()
-	l.mu.Unlock()
-	p.poll(&w.events, patientToo)
-	l.relock()
+	beat, sync := l.keepTime()
+	if p := l.poller; p != nil {
+		patientToo := l.onBeat && (beat || l.coalescer.more)
+		l.mu.Unlock()
+		p.poll(&w.events, patientToo)
+		l.relock()
+	}
 	l.coalescer.polledAt = l.now
 	for _, t := range w.events.tasks {
-		l.coalescer.noteInput(l.now, &t.inputAt)
+		if !l.onBeat || !t.waitsForBeat {
+			l.coalescer.noteInput(l.now, &t.inputAt)
+		}
 		l.schedule(t)
+	}
+	if sync { // after the links, whose entries it is to have
+		l.schedule(l.beginSync)
 	}
 	clear(w.events.tasks)
 	w.events.tasks = w.events.tasks[:0]
 	l.coalescer.more = w.events.full()
+	l.maybeExchange()
 	return !l.ready.empty()
-}
-
-// keepBeat follows the cadence, and reports whether a beat has come. The leader keeps its core between beats, so there are none without cores to spare.
-func (l *Loop) keepBeat() bool {
-	timeOfDay := time.Duration(l.epoch.UnixNano()) + l.now
-	l.cadence.advance(timeOfDay)
-	if on := l.cadence.on && l.crew.cores-l.crew.size >= spareCores; on != l.onBeat {
-		l.onBeat = on
-		l.poller.heedPatient(!on)
-		l.interrupt() // The leader may be waiting with no time limit.
-	}
-	if !l.onBeat || l.now < l.nextBeat {
-		return false
-	}
-	l.nextBeat = l.now + beat - timeOfDay%beat // A late poll does not put off the next.
-	return true
 }
 
 // work is a worker's turn. It runs tasks for a time slice, or until none is ready and no socket has input.
@@ -345,8 +340,8 @@ func (l *Loop) run(t *Task) role {
 	if as != detached {
 		l.crew.noteWork(l.now, l.now-t.started)
 	}
-	l.cadence.requests += t.requests
-	t.requests, t.waitsForBeat = 0, t.patient
+	l.pace.NoteRequests(t.requests)
+	t.requests, t.waitsForBeat, t.ended = 0, t.patient, l.now
 	l.running = slices.DeleteFunc(l.running, func(other *Task) bool { return other == t })
 	t.role = notRunning
 	if t.woken {
@@ -354,6 +349,7 @@ func (l *Loop) run(t *Task) role {
 		l.schedule(t)
 		l.interrupt()
 	}
+	l.maybeExchange()
 	return as
 }
 

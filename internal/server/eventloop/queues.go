@@ -14,6 +14,7 @@ type queues struct {
 	urgentTime   time.Duration // used since any other last ended
 	work         time.Duration // what the tasks in all took when they last ran
 	impatient    int           // how many of the tasks serve a client that may be waiting for each reply
+	patient      int           // and how many one that may wait for the beat
 }
 
 type queue struct{ first, last *Task }
@@ -26,6 +27,8 @@ func (q *queues) push(t *Task) {
 	q.work += t.took
 	if t.impatient() {
 		q.impatient++
+	} else if t.waitsForBeat {
+		q.patient++
 	}
 	queue := &q.light
 	if t.heavy() {
@@ -54,6 +57,8 @@ func (q *queues) pop() *Task {
 	q.work -= t.took
 	if t.impatient() {
 		q.impatient--
+	} else if t.waitsForBeat {
+		q.patient--
 	}
 	return t
 }
@@ -75,4 +80,4 @@ func (t *Task) goesFirst() bool { return t.urgent || t.hurried }
 
 func (t *Task) impatient() bool { return t.socket != nil && !t.urgent && !t.waitsForBeat }
 
-func (t *Task) heavy() bool { return t.took >= timeSlice }
+func (t *Task) heavy() bool { return t.took >= timeSlice && !t.ofRound }

@@ -10,6 +10,7 @@ import (
 type Task struct {
 	loop       *Loop
 	urgent     bool
+	ofRound    bool // it is urgent, however long it takes
 	broken     atomic.Bool
 	inputEnded atomic.Bool
 	socket     *socket // or nil, if its connection is not polled
@@ -29,6 +30,7 @@ type Task struct {
 	waitsForBeat bool          // it was patient when that ended
 	next         *Task
 	started      time.Duration
+	ended        time.Duration
 	inputAt      time.Duration
 }
 
@@ -81,11 +83,12 @@ func (t *Task) SliceUsed() bool { return time.Since(t.loop.epoch)-t.started >= t
 
 // NoteBatch follows each read of a client's input. It says whether the client sent that while it was owed replies.
 func (t *Task) NoteBatch(overlapped bool) {
-	t.setPatient(t.patience.note(overlapped))
+	t.setPatient(t.patience.note(overlapped, t.started-t.ended))
 }
 
 // NoteRequest counts one of that client's requests.
 func (t *Task) NoteRequest() {
+	t.patience.size++
 	if t.patient {
 		t.requests++
 	}

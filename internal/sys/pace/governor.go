@@ -39,8 +39,8 @@ type Governor struct {
 }
 
 // Observe counts writes, and reports whether to batch.
-func (g *Governor) Observe(timeOfDay time.Time, writes int) (batch bool) {
-	if now := timeOfDay.UnixNano() / int64(window); now != g.window {
+func (g *Governor) Observe(timeOfDay time.Duration, writes int) (batch bool) {
+	if now := int64(timeOfDay / window); now != g.window {
 		g.endWindow(now)
 		g.window, g.count = now, 0
 	}
