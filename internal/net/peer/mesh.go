@@ -136,7 +136,7 @@ func (m *Mesh) FlushAll() {
 // mayWait reports whether a message is part of the steady flow of writes. Reads, leases and
 // changes of view wait for the other messages, so those are never held back.
 func mayWait(m *chain.Message) bool {
-	return m.Kind == chain.Append && !m.Opening
+	return (m.Kind == chain.Append || m.Kind == chain.Mark) && !m.Opening
 }
 
 // linkSet is a list of links to flush.
