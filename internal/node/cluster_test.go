@@ -18,7 +18,8 @@ import (
 // Clients are served as soon as the node has joined. One that found no views would be told that there are no keys.
 func TestANodeJoinsWithTheViewsOfItsFirstMap(t *testing.T) {
 	n := &node{Options: Options{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context(), session: control.NewSession(control.SessionOptions{})}
-	n.rounds = newRounds(0, n.holdLinks, func() bool { return false })
+	n.startRounds()
+	t.Cleanup(n.loop.Close)
 	if err := n.openStore(); err != nil {
 		t.Fatal(err)
 	}

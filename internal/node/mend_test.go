@@ -12,7 +12,8 @@ import (
 func TestAChainAsksEveryNodeButTakesNoKeysFromBeforeAFork(t *testing.T) { // D2
 	n := &node{Options: Options{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context(), session: control.NewSession(control.SessionOptions{})}
 	n.Info.Name = "self"
-	n.rounds = newRounds(0, n.holdLinks, func() bool { return false })
+	n.startRounds()
+	t.Cleanup(n.loop.Close)
 	if err := n.openStore(); err != nil {
 		t.Fatal(err)
 	}

@@ -14,7 +14,8 @@ import (
 
 func TestAReadThatHangsIsAStallThoughOthersReturn(t *testing.T) {
 	n := &node{Options: Options{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
-	n.rounds = newRounds(0, n.holdLinks, func() bool { return false })
+	n.startRounds()
+	t.Cleanup(n.loop.Close)
 	if err := n.openStore(); err != nil {
 		t.Fatal(err)
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
@@ -16,11 +17,10 @@ import (
 // starts a sync once in a round. The replicas hear of it in the next exchange, and only then make its keys dirty (W3).
 // From that exchange until the next sync begins the links hold nothing back, so each member's sync has the same entries.
 type rounds struct {
-	links links
-	// noteWrites is eventloop.Loop.NoteWrites.
-	noteWrites func(entries int) (inRounds bool)
-	tell       func([]upcoming)
-	maySync    wait.Signal
+	links   links
+	loop    *eventloop.Loop
+	tell    func([]upcoming)
+	maySync wait.Signal
 
 	mu      sync.Mutex
 	untold  []upcoming
@@ -38,15 +38,20 @@ type links interface {
 
 func (n *node) startRounds() {
 	n.loop = eventloop.New()
-	n.rounds = &rounds{links: n, noteWrites: n.loop.NoteWrites, tell: tellSynced, maySync: wait.NewSignal()}
-	n.loop.KeepRounds(n.Round, n.rounds.exchange, n.rounds.beginSync)
+	n.rounds = newRounds(n.loop, n.Round, n, tellSynced)
+}
+
+func newRounds(loop *eventloop.Loop, period time.Duration, links links, tell func([]upcoming)) *rounds {
+	r := &rounds{loop: loop, links: links, tell: tell, maySync: wait.NewSignal()}
+	loop.KeepRounds(period, r.exchange, r.beginSync)
+	return r
 }
 
 // afterSync takes what a group commit has synced, and returns when the next is due. The log's goroutine calls it.
 func (r *rounds) afterSync(synced []upcoming, entries int) {
 	r.mu.Lock()
 	r.untold = append(r.untold, synced...)
-	waits := !r.stopped && r.noteWrites(entries)
+	waits := !r.stopped && r.loop.NoteWrites(entries)
 	if !waits || r.missed { // The other members' keys are dirty already.
 		r.tellUntold()
 		r.links.sendHeld()

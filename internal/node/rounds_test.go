@@ -5,50 +5,80 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/server/eventloop"
 )
 
-// roundsRig stands in for a node's log and links. Each entry also queues a message.
+const roundPeriod = 4 * time.Millisecond
+
+// roundsRig stands in for a node's log, links and replicas, around a real loop. Each entry also queues a message.
 type roundsRig struct {
 	*rounds
 
-	mu           sync.Mutex
-	backlog      int
-	holding      bool
-	queuedAt     time.Time // of the oldest message, or zero
-	syncs, sends int
-	longestWait  time.Duration
+	mu       sync.Mutex
+	backlog  int
+	holding  bool
+	queuedAt time.Time // of the oldest message, or zero
+	unheard  int       // the syncs that the replicas have not been told of
+	syncedAt time.Time
+	roundsCounts
 }
 
-const roundPeriod = 2500 * time.Microsecond
+type roundsCounts struct {
+	syncs, toldAtOnce, toldOnRound int
+	longestWait                    time.Duration
+}
 
-func newRoundsRig() *roundsRig {
-	r := new(roundsRig)
-	r.rounds = newRounds(roundPeriod,
-		func(on bool) { r.locked(func() { r.holding = on; r.flush() }) },
-		func() (unsynced bool) { r.locked(func() { unsynced = r.backlog > 0 }); return },
-	)
+func newRoundsRig(t *testing.T) *roundsRig {
+	r, loop := new(roundsRig), eventloop.New()
+	r.rounds = newRounds(loop, roundPeriod, r, r.hear)
+	t.Cleanup(loop.Close)
 	return r
 }
 
-func (r *roundsRig) locked(f func()) { r.mu.Lock(); defer r.mu.Unlock(); f() }
+func (r *roundsRig) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+func (r *roundsRig) holdLinks(on bool) {
+	r.locked(func() { r.holding = on })
+	r.sendHeld()
+}
+
+func (r *roundsRig) sendHeld() { r.locked(r.flush) }
 
 func (r *roundsRig) flush() {
 	if !r.queuedAt.IsZero() {
 		r.longestWait, r.queuedAt = max(r.longestWait, time.Since(r.queuedAt)), time.Time{}
-		r.sends++
 	}
 }
 
-// run has an entry arrive at every gap for so long, and counts afresh.
-func (r *roundsRig) run(gap, syncTakes, length time.Duration) {
-	r.locked(func() { r.syncs, r.sends, r.longestWait = 0, 0, 0 })
+func (r *roundsRig) hear(synced []upcoming) {
+	r.locked(func() {
+		r.unheard -= len(synced)
+		if time.Now().Equal(r.syncedAt) {
+			r.toldAtOnce += len(synced)
+		} else if time.Now().UnixNano()%int64(roundPeriod) == 0 {
+			r.toldOnRound += len(synced)
+		}
+	})
+}
+
+// run has an entry arrive at every gap for so long. It returns what happened after the first two seconds.
+func (r *roundsRig) run(gap, syncTakes, length time.Duration) (counts roundsCounts) {
 	appended := make(chan struct{}, 1)
 	go func() {
 		defer close(appended)
-		for range length / gap {
+		for i := range (2*time.Second + length) / gap {
 			time.Sleep(gap)
 			r.locked(func() {
-				if r.backlog++; r.queuedAt.IsZero() {
+				if i == 2*time.Second/gap {
+					r.roundsCounts = roundsCounts{}
+				}
+				r.backlog++
+				if r.queuedAt.IsZero() {
 					r.queuedAt = time.Now()
 				}
 				if !r.holding {
@@ -63,42 +93,71 @@ func (r *roundsRig) run(gap, syncTakes, length time.Duration) {
 	}()
 	for range appended {
 		var entries int
-		if r.locked(func() { entries = r.backlog }); entries > 0 {
+		r.locked(func() { entries, r.backlog = r.backlog, 0 })
+		if entries > 0 {
 			time.Sleep(syncTakes)
-			r.locked(func() { r.backlog -= entries; r.syncs++ })
-			r.afterSync(entries)
+			r.locked(func() { r.syncs, r.unheard, r.syncedAt = r.syncs+1, r.unheard+1, time.Now() })
+			r.afterSync(make([]upcoming, 1), entries)
 		}
 	}
+	r.locked(func() { counts = r.roundsCounts })
+	return counts
 }
 
 func TestAQuietNodeHoldsNothingBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRoundsRig()
-		if r.run(2*time.Millisecond, 300*time.Microsecond, 3*time.Second); r.syncs != 1500 || r.longestWait > 0 {
-			t.Errorf("1500 entries took %d syncs, and a message waited for %v", r.syncs, r.longestWait)
+		c := newRoundsRig(t).run(2*time.Millisecond, 300*time.Microsecond, 3*time.Second)
+		if c.syncs != 1500 || c.toldAtOnce != 1500 || c.longestWait > 0 {
+			t.Errorf("1500 entries gave %+v", c)
 		}
 	})
 }
 
-func TestABusyNodeWorksInRounds(t *testing.T) {
+func TestABusyNodeTellsOfEachSyncOnTheNextRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const gap, fastSync = 200 * time.Microsecond, 300 * time.Microsecond
-		r := newRoundsRig()
-		r.run(gap, fastSync, 2*time.Second)
-		r.run(gap, fastSync, time.Second)
-		rounds := int(time.Second/roundPeriod) + 2
-		if r.syncs > rounds/2+1 || r.sends > 3*rounds/2+3 || r.longestWait > roundPeriod {
-			t.Errorf("%d rounds had %d syncs and %d sends, and a message waited for %v", rounds, r.syncs, r.sends, r.longestWait)
+		r := newRoundsRig(t)
+		c := r.run(200*time.Microsecond, 300*time.Microsecond, time.Second)
+		if c.syncs < 249 || c.syncs > 252 || c.toldAtOnce > 0 || c.toldOnRound < c.syncs-1 || c.longestWait > roundPeriod/2 {
+			t.Errorf("250 rounds gave %+v", c)
 		}
 
-		if r.run(gap, 500*time.Millisecond, 400*time.Millisecond); r.longestWait > roundPeriod {
-			t.Errorf("a message waited %v for a stalled disk", r.longestWait)
-		}
+		time.Sleep(2 * time.Second)
+		r.locked(func() {
+			if r.holding || !r.queuedAt.IsZero() || r.unheard > 0 {
+				t.Error("something is still held back, though the writes have ended")
+			}
+		})
+	})
+}
 
-		r.run(gap, fastSync, 2*time.Second)
+func TestASyncThatMissesItsRoundIsToldAtOnce(t *testing.T) {
+	for _, syncTakes := range []time.Duration{2900 * time.Microsecond, 21100 * time.Microsecond} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newRoundsRig(t).run(200*time.Microsecond, syncTakes, time.Second)
+			if c.syncs < int(time.Second/max(syncTakes, roundPeriod))-1 || c.toldAtOnce < c.syncs-1 || c.longestWait > roundPeriod/2 {
+				t.Errorf("syncs of %v gave %+v", syncTakes, c)
+			}
+		})
+	}
+}
+
+func TestAStoppedNodesLogWaitsForNoRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRoundsRig(t)
+		r.run(200*time.Microsecond, 300*time.Microsecond, 0)
+		began, waiting := time.Now(), make(chan struct{})
+		go func() {
+			defer close(waiting)
+			for range 3 {
+				r.locked(func() { r.unheard++ })
+				r.afterSync(make([]upcoming, 1), 1)
+			}
+		}()
 		synctest.Wait()
-		if r.holding || !r.queuedAt.IsZero() {
-			t.Error("the links still hold messages back, though no sync is to come")
+		r.stop()
+		<-waiting
+		if r.unheard > 0 || time.Since(began) > 0 {
+			t.Errorf("it took %v, and %d syncs were never told", time.Since(began), r.unheard)
 		}
 	})
 }

@@ -121,7 +121,7 @@ func (m *Mesh) FlushDue() bool {
 }
 
 // Hold sends all that is queued, and says whether to hold messages back from now on. While it is on, Flush
-// leaves entries, durable marks and commit points in their queues, unless an urgent message goes the same way.
+// leaves entries and durable marks in their queues, unless an urgent message goes the same way.
 func (m *Mesh) Hold(on bool) {
 	m.holding.Store(on)
 	m.FlushAll()
@@ -134,7 +134,7 @@ func (m *Mesh) FlushAll() {
 }
 
 // mayWait reports whether a message is part of the steady flow of writes. Reads, leases and
-// changes of view wait for the other messages, so those are never held back.
+// changes of view wait for the other messages, so those are never held back. A commit is among them, since it makes keys clean.
 func mayWait(m *chain.Message) bool {
 	return (m.Kind == chain.Append || m.Kind == chain.Mark) && !m.Opening
 }

@@ -24,7 +24,7 @@ func TestAnUrgentTaskGoesFirstButStarvesNobody(t *testing.T) {
 }
 
 func TestAHurriedTaskGoesFirstOnceUnlessItIsHeavy(t *testing.T) {
-	l := &Loop{onBeat: true}
+	l := &Loop{timing: timing{onBeat: true}}
 	other, light, heavy := l.NewTask(), l.NewTask(), l.NewTask()
 	light.run, heavy.run, heavy.took = func() {}, func() {}, timeSlice
 	other.socket = new(socket)

@@ -5,12 +5,16 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/sys/pace"
 )
 
 // Helpers are called while they doze, as their doze runs out, and after that. Each call must bring just one back.
 func TestEachCallWakesOneHelperThatRests(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
-	l := &Loop{epoch: time.Now(), onBeat: true, nextBeat: time.Hour, crew: crew{cores: 8, size: 8, helpAt: time.Hour}}
+	l := &Loop{epoch: time.Now(), crew: crew{cores: 8, size: 8, helpAt: time.Hour}}
+	l.onBeat, l.pace = true, pace.NewSchedule(0)
+	l.dayAtEpoch = -time.Hour // No beat is due before the time of day is 0.
 	l.called.L = &l.mu
 	l.ready.push(&Task{took: time.Second})
 	var helpers sync.WaitGroup
@@ -26,7 +30,7 @@ func TestEachCallWakesOneHelperThatRests(t *testing.T) {
 	}
 	for i := range 60 {
 		rest()
-		time.Sleep(beat * time.Duration(i%6) / 2)
+		time.Sleep((pace.LongestBeat + missedAfter) * time.Duration(i%6) / 2)
 		for range 2 {
 			l.mu.Lock()
 			wake := l.findHelp()
@@ -44,9 +48,9 @@ func TestEachCallWakesOneHelperThatRests(t *testing.T) {
 
 	rest()
 	l.mu.Lock()
-	l.nextBeat = 0 // It has been missed, so the one that dozes comes uncalled.
+	l.dayAtEpoch = time.Hour // A beat has been missed, so the one that dozes comes uncalled.
 	for l.helpers == 0 {
-		l.unlocked(func() { time.Sleep(beat) })
+		l.unlocked(func() { time.Sleep(missedAfter) })
 	}
 	l.mu.Unlock()
 	l.Close()

@@ -13,13 +13,13 @@ type load func(elapsed time.Duration, batching bool) (rate float64)
 func govern(offered load) (rate, batched float64) {
 	const length = time.Minute
 	var governor Governor
-	random, start, batching := rand.New(rand.NewPCG(1, 2)), time.Unix(1_800_000_000, 370e6), false
+	random, start, batching := rand.New(rand.NewPCG(1, 2)), 1_800_000_000_370*time.Millisecond, false
 	for elapsed := time.Duration(0); elapsed < length; {
 		gap := time.Duration(random.ExpFloat64() / offered(elapsed, batching) * float64(time.Second))
 		if elapsed += gap; batching {
 			batched += gap.Seconds() / length.Seconds()
 		}
-		batching = governor.Observe(start.Add(elapsed), 1)
+		batching = governor.Observe(start+elapsed, 1)
 		rate += 1 / length.Seconds()
 	}
 	return rate, batched

@@ -1,0 +1,161 @@
+package pace
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	someDay   = 1_800_000_000 * time.Second
+	someRound = 4 * time.Millisecond
+)
+
+// shareOnBeat runs a schedule for a minute, for clients that send so many requests a millisecond with the beat and without.
+func shareOnBeat(s *Schedule, now *time.Duration, sent func(onBeat bool) int) float64 {
+	const length = 60_000
+	onBeat := 0
+	for range length {
+		*now += time.Millisecond
+		s.Beat(*now, false)
+		s.NoteRequests(sent(s.OnBeat()))
+		if s.OnBeat() {
+			onBeat++
+		}
+	}
+	return float64(onBeat) / length
+}
+
+func TestTheBeatIsKeptOnlyWhileItSlowsNobody(t *testing.T) {
+	s, now := NewSchedule(someRound), someDay
+	for _, load := range []struct {
+		name          string
+		with, without int
+		least, most   float64
+	}{
+		{"independent players", 120, 120, 0.95, 1},
+		{"a few callers that wait", 100, 120, 0, 0.12}, // These take over from the players unnoticed, until two trials have failed.
+		{"the same, later", 100, 120, 0, 0.05},
+		{"players again", 118, 120, 0.95, 1},
+		{"one caller that waits", 1, 20, 0, 0.05},
+		{"little traffic", 4, 4, 0, 0.001},
+	} {
+		share := shareOnBeat(&s, &now, func(onBeat bool) int {
+			if onBeat {
+				return load.with
+			}
+			return load.without
+		})
+		if share < load.least || share > load.most {
+			t.Errorf("%s: the beat was kept for %.3f of the time", load.name, share)
+		}
+	}
+}
+
+func TestTheBeatOutlastsAStall(t *testing.T) {
+	s, now := NewSchedule(someRound), someDay
+	share := shareOnBeat(&s, &now, func(bool) int {
+		if now%time.Second >= 500*time.Millisecond && now%time.Second < 590*time.Millisecond {
+			return 0
+		}
+		return 120
+	})
+	if share < 0.9 {
+		t.Errorf("with a stall in every second, the beat was kept for %.3f of the time", share)
+	}
+}
+
+// A loop follows a schedule as the event loop does. Each of its turns takes the same time.
+type loop struct {
+	Schedule
+	now, turn, busyUntil time.Duration
+	writes               int // on each beat
+	exchanges, syncs     []time.Duration
+}
+
+func busyLoop(start, round, turn time.Duration) *loop {
+	l := &loop{Schedule: NewSchedule(round), now: start, turn: turn, writes: 50}
+	l.run(3 * time.Second)
+	return l
+}
+
+// run forgets the steps that came before it.
+func (l *loop) run(length time.Duration) {
+	const step = 50 * time.Microsecond
+	l.exchanges, l.syncs = nil, nil
+	for end := l.now + length; l.now < end; {
+		beat, sync := l.Beat(l.now, false)
+		if beat {
+			l.busyUntil = l.now + l.turn
+			l.NoteWrites(l.now, l.writes)
+		}
+		if sync {
+			l.syncs = append(l.syncs, l.now)
+		}
+		if l.Exchange(l.now, l.now < l.busyUntil) {
+			l.exchanges = append(l.exchanges, l.now)
+		}
+		if l.now < l.busyUntil {
+			l.now += step
+		} else {
+			l.now += max(l.Rest(l.now), step)
+		}
+	}
+}
+
+func TestAllNodesExchangeAfterTheSameTurnAndSyncOnTheNextBeat(t *testing.T) {
+	const turn = 500 * time.Microsecond
+	for round, beat := range map[time.Duration]time.Duration{someRound: 2 * time.Millisecond, 2500 * time.Microsecond: 1250 * time.Microsecond, 10 * time.Millisecond: 2 * time.Millisecond} {
+		for _, start := range []time.Duration{someDay, someDay + 777_777*time.Microsecond} {
+			l := busyLoop(start, round, turn)
+			l.run(time.Second)
+			if want := int(time.Second / round); len(l.exchanges) < want-1 || len(l.exchanges) > want+1 || len(l.syncs) < want-1 || len(l.syncs) > want+1 {
+				t.Errorf("%d rounds had %d exchanges and %d syncs", want, len(l.exchanges), len(l.syncs))
+			}
+			for _, at := range l.exchanges {
+				if at%round != turn {
+					t.Fatalf("an exchange came %v into a round of %v", at%round, round)
+				}
+			}
+			for _, at := range l.syncs {
+				if at%round != beat {
+					t.Fatalf("a sync began %v into a round of %v", at%round, round)
+				}
+			}
+		}
+	}
+}
+
+func TestAnEndlessTurnLosesNoRound(t *testing.T) {
+	l := busyLoop(someDay, someRound, time.Hour)
+	if l.run(time.Second); len(l.exchanges) < 249 || len(l.syncs) < 249 {
+		t.Errorf("250 rounds had %d exchanges and %d syncs", len(l.exchanges), len(l.syncs))
+	}
+}
+
+func TestRoundsEndWithASync(t *testing.T) {
+	l := busyLoop(someDay, someRound, 0)
+	l.writes = 0
+	l.run(time.Second)
+	if l.InRounds() || l.syncs[len(l.syncs)-1] < l.exchanges[len(l.exchanges)-1] {
+		t.Errorf("with no writes, rounds go on (%t), or the log was left waiting", l.InRounds())
+	}
+}
+
+func TestAStepOfTheClockLeavesNobodyWaiting(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, -3 * time.Millisecond, -time.Millisecond, time.Hour} {
+		for phase := time.Duration(0); phase < someRound; phase += someRound / 8 {
+			l := busyLoop(someDay, someRound, someRound/4)
+			l.run(phase)
+			l.now += step
+			if l.run(3 * someRound); len(l.syncs) == 0 {
+				t.Errorf("after a step of %v, %v into a round, no sync began", step, phase)
+			}
+		}
+	}
+}
+
+func TestWithoutRoundsWritesNeverWait(t *testing.T) {
+	if l := busyLoop(someDay, 0, 0); l.InRounds() || len(l.exchanges)+len(l.syncs) > 0 {
+		t.Errorf("there were %d exchanges and %d syncs", len(l.exchanges), len(l.syncs))
+	}
+}
