@@ -52,10 +52,9 @@ type NodeCommand struct {
 	// WriteWindow trades purchases' latency for bulk writers' rate. A quarter of the default halved the first, and nearly halved the second
 	// (journal/impatient-clients.md). The default is at the knee. Lower it if batch jobs may take twice as long; the help says when to raise it.
 	WriteWindow ByteSize `default:"512KiB" help:"The bytes of writes that this node's busy clients usually have under way together; it grows by itself while purchases are quick. Raise it if a write takes over 50 ms even on a quiet cluster."`
-	// Round trades a write's latency for CPU: it waits for up to seven rounds on its way down a chain of five and back, and has 25 ms.
-	// With 0, the median write fell from 9 ms to between 2 and 5, and a node did 20 to 35% less for its CPU (journal/switches.md).
-	// The default is long since no player notices 12 ms. Shorten it if clients wait for one write after another, and there is CPU to spare.
-	Round time.Duration `default:"4ms" env:"XROUND" help:"How often a busy node passes writes on; 0 for at once. It syncs its log in every other round. Shorter rounds make writes quicker, and cost more CPU. Give every node the same."`
+	// Round trades a write's latency for CPU: a write takes about two rounds, and has 25 ms (journal/schedule.md).
+	// The default is long since no player notices 10 ms. Shorten it if clients wait for one write after another, and there is CPU to spare.
+	Round time.Duration `default:"5ms" help:"How often a busy node syncs its log and passes writes on; 0 for at once. Shorter rounds make writes quicker, and cost more CPU. Give every node the same."`
 	nodeSecurity
 	relayFlag
 }
@@ -63,7 +62,7 @@ type NodeCommand struct {
 // Validate is called by the parser of the command line.
 func (c *NodeCommand) Validate() error {
 	if c.Round < 0 || c.Round > 25*time.Millisecond {
-		return errors.New("--round must be from 0 to 25ms, since a write waits for up to seven rounds")
+		return errors.New("--round must be from 0 to 25ms, since a write waits for several rounds")
 	}
 	return nil
 }

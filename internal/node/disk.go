@@ -79,11 +79,6 @@ func (e diskEvents) Synced(id view.ChainID, ticket uint64) {
 	e.node.synced = append(e.node.synced, upcoming{replica: r, prospect: chain.Prospect{Ticket: ticket}})
 }
 
-func (n *node) afterSync(entries int) {
-	n.rounds.afterSync(n.synced, entries)
-	n.synced = n.synced[:0]
-}
-
 func (e diskEvents) Failed(err error) { e.node.check(err) }
 
 // deadDiskAfter is far beyond any hiccup, and long after the node has lost its places.

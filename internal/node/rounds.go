@@ -47,12 +47,24 @@ func newRounds(loop *eventloop.Loop, period time.Duration, links links, tell fun
 	return r
 }
 
-// afterSync takes what a group commit has synced, and returns when the next is due. The log's goroutine calls it.
-func (r *rounds) afterSync(synced []upcoming, entries int) {
+// afterSync follows each group commit, in the log's goroutine.
+//
+// Only a star gains by marking late. A line's marks take several hops, or cross regions, and a lone member sends none.
+func (n *node) afterSync(entries int) {
+	atOnce := slices.ContainsFunc(n.synced, func(u upcoming) bool {
+		v := n.View(u.replica.id)
+		return !v.Star || len(v.Members) == 1
+	})
+	n.rounds.afterSync(n.synced, entries, atOnce)
+	n.synced = n.synced[:0]
+}
+
+// afterSync has the replicas told of a sync, at once or in its round. It returns when the next is due.
+func (r *rounds) afterSync(synced []upcoming, entries int, atOnce bool) {
 	r.mu.Lock()
 	r.untold = append(r.untold, synced...)
 	waits := !r.stopped && r.loop.NoteWrites(entries)
-	if !waits || r.missed { // The other members' keys are dirty already.
+	if !waits || atOnce || r.missed { // After a missed exchange, the other members' keys are dirty already.
 		r.tellUntold()
 		r.links.sendHeld()
 	}

@@ -9,11 +9,12 @@ import (
 	"github.com/tallow-arcade/picket/internal/server/eventloop"
 )
 
-const roundPeriod = 4 * time.Millisecond
+const roundPeriod = 3 * time.Millisecond
 
 // roundsRig stands in for a node's log, links and replicas, around a real loop. Each entry also queues a message.
 type roundsRig struct {
 	*rounds
+	lines bool
 
 	mu       sync.Mutex
 	backlog  int
@@ -97,7 +98,7 @@ func (r *roundsRig) run(gap, syncTakes, length time.Duration) (counts roundsCoun
 		if entries > 0 {
 			time.Sleep(syncTakes)
 			r.locked(func() { r.syncs, r.unheard, r.syncedAt = r.syncs+1, r.unheard+1, time.Now() })
-			r.afterSync(make([]upcoming, 1), entries)
+			r.afterSync(make([]upcoming, 1), entries, r.lines)
 		}
 	}
 	r.locked(func() { counts = r.roundsCounts })
@@ -117,8 +118,8 @@ func TestABusyNodeTellsOfEachSyncOnTheNextRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRoundsRig(t)
 		c := r.run(200*time.Microsecond, 300*time.Microsecond, time.Second)
-		if c.syncs < 249 || c.syncs > 252 || c.toldAtOnce > 0 || c.toldOnRound < c.syncs-1 || c.longestWait > roundPeriod/2 {
-			t.Errorf("250 rounds gave %+v", c)
+		if c.syncs < 332 || c.syncs > 336 || c.toldAtOnce > 0 || c.toldOnRound < c.syncs-1 || c.longestWait > roundPeriod/2 {
+			t.Errorf("333 rounds gave %+v", c)
 		}
 
 		time.Sleep(2 * time.Second)
@@ -131,7 +132,7 @@ func TestABusyNodeTellsOfEachSyncOnTheNextRound(t *testing.T) {
 }
 
 func TestASyncThatMissesItsRoundIsToldAtOnce(t *testing.T) {
-	for _, syncTakes := range []time.Duration{2900 * time.Microsecond, 21100 * time.Microsecond} {
+	for _, syncTakes := range []time.Duration{2300 * time.Microsecond, 21100 * time.Microsecond} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newRoundsRig(t).run(200*time.Microsecond, syncTakes, time.Second)
 			if c.syncs < int(time.Second/max(syncTakes, roundPeriod))-1 || c.toldAtOnce < c.syncs-1 || c.longestWait > roundPeriod/2 {
@@ -139,6 +140,16 @@ func TestASyncThatMissesItsRoundIsToldAtOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALineHearsOfItsSyncAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRoundsRig(t)
+		r.lines = true
+		if c := r.run(200*time.Microsecond, 300*time.Microsecond, time.Second); c.syncs > 336 || c.toldAtOnce != c.syncs {
+			t.Errorf("333 rounds gave %+v", c)
+		}
+	})
 }
 
 func TestAStoppedNodesLogWaitsForNoRound(t *testing.T) {
@@ -150,7 +161,7 @@ func TestAStoppedNodesLogWaitsForNoRound(t *testing.T) {
 			defer close(waiting)
 			for range 3 {
 				r.locked(func() { r.unheard++ })
-				r.afterSync(make([]upcoming, 1), 1)
+				r.afterSync(make([]upcoming, 1), 1, false)
 			}
 		}()
 		synctest.Wait()

@@ -1,4 +1,4 @@
-// Package pace measures how fast work arrives, and decides from that whether it is worth batching.
+// Package pace measures how fast work arrives, and decides from that whether and when a node batches it (schedule.go).
 package pace
 
 import (

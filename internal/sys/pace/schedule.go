@@ -1,20 +1,15 @@
 package pace
 
-import (
-	"os"
-	"time"
+import "time"
+
+const (
+	// LongestBeat is the longest that a client's input waits to be read. A read has 5 ms in all.
+	LongestBeat = 1700 * time.Microsecond
+	// grace is how long a beat waits for work that is under way.
+	grace = 500 * time.Microsecond
+	// loneAfter so long with never two entries in a sync, the writes are taken to be one caller's.
+	loneAfter = 250 * time.Millisecond
 )
-
-func knob(name string, d time.Duration) time.Duration {
-	if v, err := time.ParseDuration(os.Getenv(name)); err == nil {
-		return v
-	}
-	return d
-}
-
-// LongestBeat is the longest that a client's input waits to be read. A read has 5 ms in all.
-var LongestBeat = knob("XBEAT", 2*time.Millisecond)
-var xgrace = knob("XGRACE", 500*time.Microsecond)
 
 // Schedule says when a busy node reads its clients, talks to its peers, and syncs its log.
 //
@@ -36,6 +31,7 @@ type Schedule struct {
 	round, beat time.Duration
 	reads       cadence
 	writes      Governor
+	sharedAt    time.Duration // when a sync last had several entries
 
 	inRounds bool
 	stage    stage
@@ -68,6 +64,12 @@ func (s *Schedule) NoteRequests(count int) { s.reads.requests += count }
 
 // NoteWrites counts entries that have been synced. If it returns true, an exchange and a sync are still to come.
 func (s *Schedule) NoteWrites(now time.Duration, count int) (inRounds bool) {
+	if count > 1 {
+		s.sharedAt = now
+	}
+	if !s.inRounds && now-s.sharedAt > loneAfter { // No trial is needed to know that rounds would slow it.
+		count = 0
+	}
 	if s.round > 0 && s.writes.Observe(now, count) {
 		s.inRounds = true
 	}
@@ -85,7 +87,7 @@ func (s *Schedule) InRounds() bool { return s.inRounds }
 func (s *Schedule) Beat(now time.Duration, busy bool) (beat, sync bool) {
 	s.reads.advance(now)
 	if busy {
-		now -= xgrace
+		now -= grace
 	}
 	last := s.began
 	if s.stage == inTurn || now/s.beat == last/s.beat || now < last && last-now <= s.beat {

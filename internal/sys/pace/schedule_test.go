@@ -7,7 +7,7 @@ import (
 
 const (
 	someDay   = 1_800_000_000 * time.Second
-	someRound = 4 * time.Millisecond
+	someRound = 3 * time.Millisecond
 )
 
 // shareOnBeat runs a schedule for a minute, for clients that send so many requests a millisecond with the beat and without.
@@ -104,7 +104,7 @@ func (l *loop) run(length time.Duration) {
 
 func TestAllNodesExchangeAfterTheSameTurnAndSyncOnTheNextBeat(t *testing.T) {
 	const turn = 500 * time.Microsecond
-	for round, beat := range map[time.Duration]time.Duration{someRound: 2 * time.Millisecond, 2500 * time.Microsecond: 1250 * time.Microsecond, 10 * time.Millisecond: 2 * time.Millisecond} {
+	for round, beat := range map[time.Duration]time.Duration{someRound: someRound / 2, 2500 * time.Microsecond: 1250 * time.Microsecond, 8 * time.Millisecond: 1600 * time.Microsecond} {
 		for _, start := range []time.Duration{someDay, someDay + 777_777*time.Microsecond} {
 			l := busyLoop(start, round, turn)
 			l.run(time.Second)
@@ -127,8 +127,8 @@ func TestAllNodesExchangeAfterTheSameTurnAndSyncOnTheNextBeat(t *testing.T) {
 
 func TestAnEndlessTurnLosesNoRound(t *testing.T) {
 	l := busyLoop(someDay, someRound, time.Hour)
-	if l.run(time.Second); len(l.exchanges) < 249 || len(l.syncs) < 249 {
-		t.Errorf("250 rounds had %d exchanges and %d syncs", len(l.exchanges), len(l.syncs))
+	if l.run(time.Second); len(l.exchanges) < 332 || len(l.syncs) < 332 {
+		t.Errorf("333 rounds had %d exchanges and %d syncs", len(l.exchanges), len(l.syncs))
 	}
 }
 
@@ -150,6 +150,15 @@ func TestAStepOfTheClockLeavesNobodyWaiting(t *testing.T) {
 			if l.run(3 * someRound); len(l.syncs) == 0 {
 				t.Errorf("after a step of %v, %v into a round, no sync began", step, phase)
 			}
+		}
+	}
+}
+
+func TestALoneWriterNeverWaitsForARound(t *testing.T) {
+	s := NewSchedule(someRound)
+	for now := someDay; now < someDay+10*time.Second; now += 500 * time.Microsecond {
+		if s.NoteWrites(now, 1) {
+			t.Fatalf("rounds began after %v", now-someDay)
 		}
 	}
 }
