@@ -66,6 +66,7 @@ type space struct {
 	exhausted  atomic.Bool
 	outOfRoom  atomic.Bool
 	logged     atomic.Int64 // bytes, since the last look
+	everLogged atomic.Int64 // since Open
 	inPurge    atomic.Bool
 	spools     spools
 
@@ -87,6 +88,7 @@ func (s *Store) Space() Space { return *s.space.last.Load() }
 
 // noteLogged looks at the disk after every megabyte of log, since a small one can fill within a second.
 func (s *Store) noteLogged(bytes int) {
+	s.space.everLogged.Add(int64(bytes))
 	if s.space.logged.Add(int64(bytes)) >= 1<<20 {
 		s.lookAtSpace()
 	}

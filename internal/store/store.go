@@ -176,6 +176,7 @@ func Open(opts Options) (*Store, error) {
 	upkeep.Go(func() { s.sweepWhenDue(ctx) })
 	upkeep.Go(func() { s.watchSpace(ctx) })
 	upkeep.Go(func() { s.reclaimWhenDue(ctx) })
+	upkeep.Go(func() { s.freeDeletedWhenDue(ctx) })
 	upkeep.Go(func() { s.scrubWhenDue(ctx) })
 	upkeep.Go(func() { s.saveInUseWhenDue(ctx) })
 	s.stopUpkeep = func() { cancel(); upkeep.Wait() }

@@ -72,8 +72,12 @@ const compactStepBytes = 256 << 20
 func (e *Engine) Compact(ctx context.Context) {
 	levels, err := e.db.SSTables()
 	e.check(err)
-	start := []byte{sectionCheckpoints}
-	for _, end := range append(stepEnds(levels[len(levels)-1]), []byte{sectionRows + 1}) {
+	e.compactFrom(ctx, []byte{sectionCheckpoints}, levels[len(levels)-1])
+}
+
+// compactFrom is given the last level's tables from the start on.
+func (e *Engine) compactFrom(ctx context.Context, start []byte, last []pebble.SSTableInfo) {
+	for _, end := range append(stepEnds(last), []byte{sectionRows + 1}) {
 		if err := e.db.Compact(ctx, start, end, false); ctx.Err() == nil && !errors.Is(err, pebble.ErrCancelledCompaction) && e.isDamage(err) {
 			e.CutOutDamage() // which rewrites that part
 		}
