@@ -48,6 +48,11 @@ func (s *Store) Purge(ctx context.Context) error {
 		return err
 	}
 	s.engine.Purge(ctx)
+	for _, dir := range []string{blobDir, stateDir} { // A power cut must not bring back what has been removed.
+		if err := disk.SyncDir(s.opts.FS, s.opts.path(dataDir, dir)); err != nil {
+			return err
+		}
+	}
 	if err := disk.WriteTwice(s.opts.FS, s.opts.path(purgedFile), covered); err != nil {
 		return err
 	}

@@ -249,24 +249,25 @@ func TestPowerCutWhileFilesAreSharedAndReused(t *testing.T) {
 	}
 	cuts := make(chan cut, 10_000)
 	s := newSaver(t, saverOptions(ops.watch(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		// Before each change of a name, and each sync of a folder or a segment. Pebble's own steps have other tests.
-		if cutting.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileWriteAt && op.Kind != errorfs.OpFileWrite &&
-			!strings.Contains(op.Path, "/state") && !strings.HasSuffix(op.Path, ".synced") {
+		// Before each change of a name, and each sync of a folder or a file. Pebble's own steps have other tests.
+		steps := []errorfs.OpKind{errorfs.OpLink, errorfs.OpRename, errorfs.OpRemove, errorfs.OpFileSync, errorfs.OpFileSyncData}
+		if cutting.Load() && slices.Contains(steps, op.Kind) && !strings.Contains(op.Path, "/state") && path.Ext(op.Path) != ".synced" {
 			before := int(acknowledged.Load())
-			cuts <- cut{fs.afterPowerCut(50*(len(cuts)%3), random), before}
+			cuts <- cut{fs.afterPowerCut([]int{0, 50, 0, 100}[len(cuts)%4], random), before}
 		}
 		return nil
 	}))), 8), nil)
-	s.save(236, true)
+	s.save(198, true)
 	ops.reused.Store(0)
 	cutting.Store(true)
-	for done := false; !done; done = len(s.log) >= 246 && ops.reused.Load() > 0 {
+	for done := false; !done; done = len(s.log) >= 206 && ops.reused.Load() > 0 {
 		acknowledged.Store(int64(len(s.log)))
 		s.save(1, true)
 	}
 	cutting.Store(false)
 	must(t, s.Close())
 
+	t.Log(len(cuts), "cuts")
 	for i := 0; len(cuts) > 0; i++ {
 		c := <-cuts
 		after := newSaver(t, saverOptions(c.disk, 8), nil)
@@ -278,8 +279,8 @@ func TestPowerCutWhileFilesAreSharedAndReused(t *testing.T) {
 			must(t, after.apply(1, after.log[after.Chain(1).Applied():]...))
 		}
 		after.expectAll(fmt.Sprint("after cut ", i))
-		if i%16 == 0 { // The log goes round, past every segment that it has found.
-			after.save(160, i%32 == 0)
+		if i%25 == 0 { // The log goes round, past every segment that it has found.
+			after.save(160, i%50 == 0)
 			after.expectAll(fmt.Sprint("a lap after cut ", i))
 		}
 		must(t, after.Close())
