@@ -16,11 +16,16 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tallow-arcade/picket/internal/net/dial"
+	"github.com/tallow-arcade/picket/internal/sys/exit"
 )
 
 // Main parses the command line into commands, a struct with a field for each
 // subcommand, and runs the chosen one. Its context ends on SIGINT or SIGTERM.
 func Main(name, description string, commands any, options ...kong.Option) {
+	if exit.IsWatcher() {
+		runWatcher()
+		return
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	slog.SetDefault(slog.New(slog.NewTextHandler(&processLog, nil)))

@@ -76,6 +76,9 @@ func (c *NodeCommand) Help() string {
 
 // Run runs the node on this machine's own network and disk.
 func (c *NodeCommand) Run(ctx context.Context) error {
+	if os.Getpid() == 1 {
+		return runAsInit(ctx)
+	}
 	return c.RunIn(ctx, Environment{Network: transport.TCP{}, FS: vfs.Default})
 }
 
@@ -99,16 +102,19 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	logger := slog.With("node", c.Name)
 	go hangups.reload(network, users, logger)
 	ctx, leave := awaitSignals(signalled)
+	onWill, dismissWatcher := c.watchForExit(logger)
 
-	return node.Run(ctx, node.Options{
+	err = node.Run(ctx, node.Options{
 		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone, Region: c.Region},
 		Listen: c.Listen.String(), Managers: c.Managers, Dir: c.Dir,
 		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate), ScrubEvery: c.ScrubEvery, WriteWindow: int(c.WriteWindow), Round: c.Round,
 		Feed:    feed.Limits{Retention: max(c.FeedRetention, 0), Bytes: int64(c.FeedSize)},
 		Network: network, FS: env.FS, Deaf: env.Deaf, ClockSkew: env.ClockSkew, ClientTLS: clientTLS, Users: users,
-		Logger: logger, Leave: leave,
+		Logger: logger, Leave: leave, OnWill: onWill,
 		Crash: func(err error) { crash(processLog.lastWords().With("node", c.Name), err) },
 	})
+	dismissWatcher() // Not deferred, since a panic is what it is for.
+	return err
 }
 
 // awaitSignals returns a context that ends on SIGINT, and a channel that SIGTERM closes.

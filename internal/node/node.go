@@ -18,6 +18,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
 	"github.com/tallow-arcade/picket/internal/net/monitor"
+	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/net/transport"
 	"github.com/tallow-arcade/picket/internal/node/courier"
 	"github.com/tallow-arcade/picket/internal/node/operator"
@@ -65,12 +66,15 @@ type Options struct {
 	Leave <-chan struct{}
 	// Crash ends the process when the disk fails, and must not return.
 	Crash func(error)
+	// OnWill, if set, is told whenever a watcher would need another will (L13). It must not block.
+	OnWill func(peer.Will)
 }
 
 type node struct {
 	Options
 	started chain.Time
 	ended   []view.Incarnation            // see view.NodeReport
+	will    peer.Will                     // the last that OnWill was given
 	tenures map[view.ChainID]storedTenure // as they were on the disk at the start
 	// ctx ends when the node stops, and workers must end before its store closes.
 	ctx     context.Context
@@ -263,6 +267,7 @@ func (n *node) report() view.NodeReport {
 	at := now()
 	report.Undecided = n.scrubs.undecided()
 	n.reportLosses(&report, at)
+	n.reviseWill()
 	for r := range n.replicas() {
 		floor := r.disk.Scar().Floor
 		r.step(func(logic *chain.Replica) {

@@ -96,6 +96,8 @@ func (n *node) servePeer(conn net.Conn, purpose transport.Purpose) error {
 	case transport.Forward:
 		n.server.ServeForwarded(conn)
 		return nil
+	case transport.Exit:
+		return n.serveExit(from, conn)
 	case transport.Relay:
 		return n.serveRelay(conn)
 	}

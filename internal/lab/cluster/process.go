@@ -96,15 +96,24 @@ func (p *Process) Start() error {
 // setsAFlag picks out the variables that an operator keeps for a real cluster, such as PICKET_CERTS.
 func setsAFlag(variable string) bool { return strings.HasPrefix(variable, "PICKET_") }
 
-// Kill ends the process with SIGKILL, and returns once it is gone.
-func (p *Process) Kill() { p.end(syscall.SIGKILL) }
+// Kill ends the process as its machine's death would, and returns once it is gone.
+// A node's watcher goes with it, so its chains must wait out its lease.
+func (p *Process) Kill() { p.end(syscall.SIGKILL, wholeGroup) }
+
+// Crash is `kill -9` of the process alone. A node's watcher then proves its exit (L13).
+func (p *Process) Crash() { p.end(syscall.SIGKILL, (*os.Process).Signal) }
+
+// wholeGroup signals a process and its children. If there is no such group, the process has just ended.
+func wholeGroup(leader *os.Process, signal os.Signal) error {
+	return syscall.Kill(-leader.Pid, signal.(syscall.Signal))
+}
 
 // Stop sends SIGTERM, on which a node first leaves its chains, and waits for
 // the process to end. It returns an error unless the exit was clean.
-func (p *Process) Stop() error { return p.end(syscall.SIGTERM) }
+func (p *Process) Stop() error { return p.end(syscall.SIGTERM, (*os.Process).Signal) }
 
 // Interrupt is like Stop with SIGINT, on which a node stops at once.
-func (p *Process) Interrupt() error { return p.end(syscall.SIGINT) }
+func (p *Process) Interrupt() error { return p.end(syscall.SIGINT, (*os.Process).Signal) }
 
 // Pause freezes the process with SIGSTOP, and returns once that has reached every thread.
 func (p *Process) Pause() {
@@ -200,7 +209,7 @@ func (p *Process) LogTail(lines int) string {
 	return strings.Join(all[max(0, len(all)-lines):], "\n")
 }
 
-func (p *Process) end(signal syscall.Signal) error {
+func (p *Process) end(signal syscall.Signal, send func(*os.Process, os.Signal) error) error {
 	p.mu.Lock()
 	r := p.run
 	if r != nil {
@@ -211,12 +220,12 @@ func (p *Process) end(signal syscall.Signal) error {
 		return nil
 	}
 
-	r.process.Signal(signal)
+	send(r.process, signal)
 	r.process.Signal(syscall.SIGCONT) // A paused process would never see the signal.
 	select {
 	case <-r.done:
 	case <-time.After(stopGrace):
-		r.process.Kill()
+		wholeGroup(r.process, syscall.SIGKILL)
 		<-r.done
 		return fmt.Errorf("%s was killed because it did not stop within %v; see %s", p.Name, stopGrace, p.LogPath())
 	}

@@ -93,6 +93,8 @@ type Report struct {
 
 	// Silent lists the members that have stopped answering this member or learner.
 	Silent []string `json:"silent,omitempty"`
+	// Exited has the incarnations of those whose processes have certainly ended (L13).
+	Exited []Incarnation `json:"exited,omitempty"`
 	// Slow lists the members, perhaps this one too, that answer but hold up the
 	// chain: a slow disk, or late answers.
 	Slow []string `json:"slow,omitempty"`

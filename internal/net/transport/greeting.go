@@ -25,6 +25,7 @@ const (
 	Move     Purpose = 'r' // a target's requests for a range of slots
 	Top      Purpose = 't' // a manager's request for who is busiest
 	Wakes    Purpose = 'k' // hints that streams have new entries
+	Exit     Purpose = 'x' // proof that the caller's process has ended, from its watcher (L13)
 	Operator Purpose = 'o' // backup, restore and verify; the only purpose open to an admin
 )
 

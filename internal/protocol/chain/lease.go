@@ -41,6 +41,7 @@ type leases struct {
 type promise struct {
 	node        string
 	incarnation view.Incarnation
+	process     view.Incarnation // the one that asked, or 0 if it did not say (L13)
 	until       Time
 	standsTo    *asker // set while Pairs renews it, and until does not tell its end (L9)
 }
@@ -58,6 +59,7 @@ type contact struct {
 	exhausted  bool
 	cold       bool
 	refused    bool // its node has refused a connection since it last answered
+	exited     bool // its process has, for certain (L13)
 }
 
 func (r *Replica) beatEvery() Time { return r.settings.Lease / beatsPerLease }
@@ -66,7 +68,9 @@ func (r *Replica) hasLease() bool { return r.now < r.leaseEnds || r.gate.paired.
 
 func (r *Replica) isSilent(m mate) bool { return m.silent(r.beats) }
 
-func (c *contact) silent(beats uint64) bool { return c.refused || c.unanswered(beats) >= silentAfter }
+func (c *contact) silent(beats uint64) bool {
+	return c.exited || c.refused || c.unanswered(beats) >= silentAfter
+}
 
 // unanswered leaves out the newest beats, whose answers are still on their way.
 func (c *contact) unanswered(beats uint64) uint64 {
@@ -158,6 +162,9 @@ func (m *Message) word() timeofday.Word {
 
 // onAsk promises only to a member of the newest view (L1), and for as long as that one asks (L7).
 func (r *Replica) onAsk(from string, sender *mate, m *Message) {
+	if sender != nil && sender.exited { // This ask was overtaken by the proof, and a promise would hold the next view up (L13).
+		return
+	}
 	if m.TimeOfDay != 0 { // A sole member asks nobody, so it hears no other clock than its learners'.
 		r.clock.Overhear(from, m.TimeOfDay, r.now)
 	}
@@ -169,6 +176,7 @@ func (r *Replica) onAsk(from string, sender *mate, m *Message) {
 	if sender != nil {
 		grant.Promised = true
 		p := r.promise(from, m.From, r.now+m.Lease)
+		p.process = view.Incarnation(m.Term)
 		if m.Term != 0 && r.isMember() {
 			grant.Term = r.letStand(p, view.Incarnation(m.Term))
 		}

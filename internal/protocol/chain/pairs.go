@@ -86,6 +86,9 @@ func NewPairs(host PairHost, clock *timeofday.Clock, process view.Incarnation) *
 	return &Pairs{host: host, clock: clock, process: process, lastTerm: uint64(process)}
 }
 
+// Process returns the number that NewPairs was given.
+func (p *Pairs) Process() view.Incarnation { return p.process }
+
 func (p *Pairs) configure(lease Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

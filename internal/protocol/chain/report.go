@@ -65,6 +65,7 @@ func (r *Replica) Report(now Time) view.Report {
 		Chain: r.chain, Incarnation: r.incarnation, View: r.view.Number, Opened: r.opened,
 		Writable: s.writable, Restoring: s.restoring, Level: s.level, Copy: r.copying, CopyFrom: r.copyingFrom, Diverged: r.diverged(),
 	}
+	report.Exited = r.exitedMates()
 	if r.tenure.Epoch() != 0 && r.ownsTenure() {
 		report.Tenure = new(r.tenure)
 	}

@@ -57,6 +57,7 @@ func (p *planner) read(stored *Chain) *draft {
 	c.History = nil
 	c.readMembers(room)
 	c.noteOpened()
+	c.noteExits()
 	c.heldBackBy = c.mayKnowMore()
 	if len(c.members) == 1 {
 		c.members[0].node.soleMember = true
