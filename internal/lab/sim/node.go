@@ -158,6 +158,7 @@ func (n *node) tickWithin(d time.Duration) {
 }
 
 func (n *node) crash() {
+	n.proveExit()
 	for _, r := range n.replicas {
 		r.oracle.replicas = slices.DeleteFunc(r.oracle.replicas, func(o *replica) bool { return o == r })
 	}

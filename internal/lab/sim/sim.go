@@ -88,6 +88,9 @@ func Run(seed uint64, options Options) Result {
 		w.result = first
 		first = w.play(w.rollingBack)
 	}
+	if seed%exitsEvery == firstExitsSeed {
+		first = playExits(seed, options, first)
+	}
 	if first.Failure == nil && seed%128 == 29 {
 		w = newWorld(seed, 171, options)
 		w.tracef("the story of a disk that is mounted late begins")

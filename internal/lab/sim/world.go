@@ -36,6 +36,8 @@ type world struct {
 	relapsed bool
 	// forgetsGaps has the nodes told of no gap, as if the chains had restarted many times since.
 	forgetsGaps bool
+	// watched says that most crashes are of the process alone, and that its watcher proves them (L13).
+	watched bool
 	// pairsFrom is when promises may begin to stand.
 	pairsFrom time.Duration
 	work      work

@@ -36,7 +36,8 @@ type member struct {
 	// word is its node's latest on this chain, about any view.
 	word *testimony
 	// gone says that this incarnation has certainly ended.
-	gone bool
+	gone   bool
+	exited bool // see noteExits
 }
 
 // group is a set of members, a bit for each place in the view.

@@ -19,7 +19,7 @@ func (c *draft) noteExits() {
 	}
 	if rest := c.running() &^ exited; rest.size() >= c.safeSize() && c.mayKeep(rest) {
 		for _, m := range c.among(exited) {
-			m.gone, m.says = true, nil
+			m.gone, m.exited, m.says = true, true, nil
 		}
 	}
 }

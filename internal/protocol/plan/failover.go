@@ -39,7 +39,11 @@ func (c *draft) removeFailed() bool {
 		return false
 	}
 	var reasons []string
-	if gone := c.everyone() &^ c.running(); gone != 0 {
+	exited := c.those(func(m *member) bool { return m.exited })
+	if exited != 0 {
+		reasons = append(reasons, c.list(exited)+" exited")
+	}
+	if gone := c.everyone() &^ c.running() &^ exited; gone != 0 {
 		reasons = append(reasons, c.list(gone)+" restarted or lost")
 	}
 	if silent := c.running() &^ keep; silent != 0 {
