@@ -76,6 +76,10 @@ func (c *draft) lacking(members int, counts func(witness *node) bool) []string {
 // hasReported reports whether this leader has checked what the node knows (M4).
 func (n *node) hasReported() bool { return n.heard != nil }
 
+// hasSpoken reports whether this leader has heard that very incarnation. Its node may have restarted since it was
+// left out of a view, and then knows nothing of that view, even before it shows that the member has gone.
+func (m *member) hasSpoken() bool { return m.word != nil && m.word.Incarnation == m.Incarnation }
+
 // mayKnowMore returns the nodes that this leader has yet to hear before it may give the chain a view.
 // A view that the managers have forgotten would otherwise share its number with the new one.
 func (c *draft) mayKnowMore() []string {
@@ -86,7 +90,7 @@ func (c *draft) mayKnowMore() []string {
 		return nil
 	case len(c.mayHaveGoneOn()) > 0:
 		return c.mayHaveGoneOn()
-	case unheard == c.running(): // A view that leaves out only members which have stopped has no notice.
+	case c.running()&c.those((*member).hasSpoken) == 0: // A view that leaves out only members which have stopped has no notice.
 		return c.names(unheard)
 	}
 	return c.lacking(heard.size(), (*node).hasReported)
