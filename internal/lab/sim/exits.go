@@ -139,7 +139,7 @@ func (n *node) lastAsks() (deliver func()) {
 			if mate := n.byName[m.Node].replica(v.Chain); mate != nil && mate != r {
 				ask := ask
 				ask.To = m.Incarnation
-				asks = append(asks, func() { mate.receive(n.info.Name, &ask) })
+				asks = append(asks, func() { mate.receive(n.info.Name, &ask, nil) })
 			}
 		}
 	}
