@@ -30,7 +30,7 @@ type sharing struct {
 	applied atomic.Int64 // the bytes of large values, since the last spare
 
 	mu             sync.Mutex
-	values, logged int64 // lately: each spare halves what came before
+	values, logged int64 // lately: each spare takes a quarter off what came before
 	lastSpare      time.Time
 	// freed is what sweeps have emptied, and the log has not yet shared. Beyond that the data
 	// is growing, and a shared segment would cost its zeros in place of the values' second copy.
@@ -47,7 +47,7 @@ func (s *sharing) Share(spare wal.Spare) bool {
 func (s *sharing) chooses(spare wal.Spare) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.values, s.logged = s.values/2+s.applied.Swap(0), s.logged/2+int64(spare.Logged)
+	s.values, s.logged = s.values/4*3+s.applied.Swap(0), s.logged/4*3+spare.Logged
 	s.lastSpare = time.Now()
 	if !s.pays() || s.freed <= 0 && !spare.Flood || s.blobs.Count() >= footprint.OpenFiles().Tables/2 {
 		return false
@@ -68,7 +68,7 @@ func (s *sharing) reuse(path string, size int64) bool {
 	s.mu.Lock()
 	pays, most := s.pays(), s.growthPerSweep()*3/2
 	if pays {
-		s.freed = min(s.freed+size, 2*most)
+		s.freed = min(s.freed+int64(float64(size)/leastValueShare), 2*most) // As segments, the same values take more room.
 	}
 	s.mu.Unlock()
 	return pays && s.log.Offer(path, size, most)

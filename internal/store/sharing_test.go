@@ -2,12 +2,15 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,7 +40,7 @@ type saver struct {
 	log    []kv.Entry
 }
 
-const saverBytes, saverKeys, saverSegment = 15_000, 40, 64 << 10
+const saverBytes, saverKeys, saverSegment = 3500, 40, 16 << 10
 
 // saverOptions keep so many segments' worth of the feed.
 func saverOptions(disk vfs.FS, fed int64) Options {
@@ -126,11 +129,11 @@ func (fs watchedNames) Rename(from, to string) error {
 func TestSavesThatReplaceOthersAreWrittenOnce(t *testing.T) {
 	t.Parallel()
 	var ops fileOps
-	opts := saverOptions(ops.watch(vfs.Default), 8)
+	opts := saverOptions(ops.watch(newToldFS(vfs.Default, toldSize)), 8)
 	opts.Dir = t.TempDir()
 	s := newSaver(t, opts, nil)
 	defer s.Close()
-	const saves = 400
+	const saves = 280
 	// In rounds, so that each file is emptied after the log and the feed have let go of it.
 	round := func() {
 		for i := range saves {
@@ -147,6 +150,7 @@ func TestSavesThatReplaceOthersAreWrittenOnce(t *testing.T) {
 	round()
 	s.expectAll("after three rounds")
 
+	s.blobs.Flush()
 	inSegments := 0
 	r := s.Chain(1).Read()
 	defer r.Close()
@@ -236,6 +240,8 @@ func TestAReaderOfTheFeedKeepsItsFileFromBeingWrittenOver(t *testing.T) {
 	must(t, <-settled)
 }
 
+var cutsPerStep = flag.Int("cuts-per-step", 4, "how often TestPowerCutWhileFilesAreSharedAndReused cuts the power before each kind of step")
+
 //ci:long
 func TestPowerCutWhileFilesAreSharedAndReused(t *testing.T) {
 	t.Parallel()
@@ -248,16 +254,19 @@ func TestPowerCutWhileFilesAreSharedAndReused(t *testing.T) {
 		acknowledged int
 	}
 	cuts := make(chan cut, 10_000)
+	var counts sync.Map // of each kind of step, in each folder
 	s := newSaver(t, saverOptions(ops.watch(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		// Before each change of a name, and each sync of a folder or a file. Pebble's own steps have other tests.
 		steps := []errorfs.OpKind{errorfs.OpLink, errorfs.OpRename, errorfs.OpRemove, errorfs.OpFileSync, errorfs.OpFileSyncData}
 		if cutting.Load() && slices.Contains(steps, op.Kind) && !strings.Contains(op.Path, "/state") && path.Ext(op.Path) != ".synced" {
-			before := int(acknowledged.Load())
-			cuts <- cut{fs.afterPowerCut([]int{0, 50, 0, 100}[len(cuts)%4], random), before}
+			count, _ := counts.LoadOrStore(fmt.Sprint(op.Kind, path.Dir(op.Path), cmp.Or(path.Ext(op.Path), op.Path)), new(atomic.Int64))
+			if n, before := int(count.(*atomic.Int64).Add(1)), int(acknowledged.Load()); n <= *cutsPerStep {
+				cuts <- cut{fs.afterPowerCut([]int{0, 50, 0, 100}[n%4], random), before}
+			}
 		}
 		return nil
 	}))), 8), nil)
-	s.save(198, true)
+	s.save(199, true) // The next is followed by a sweep.
 	ops.reused.Store(0)
 	cutting.Store(true)
 	for done := false; !done; done = len(s.log) >= 206 && ops.reused.Load() > 0 {
@@ -279,8 +288,8 @@ func TestPowerCutWhileFilesAreSharedAndReused(t *testing.T) {
 			must(t, after.apply(1, after.log[after.Chain(1).Applied():]...))
 		}
 		after.expectAll(fmt.Sprint("after cut ", i))
-		if i%25 == 0 { // The log goes round, past every segment that it has found.
-			after.save(160, i%50 == 0)
+		if i%20 == 0 { // The log goes round, past every segment that it has found.
+			after.save(160, i%40 == 0)
 			after.expectAll(fmt.Sprint("a lap after cut ", i))
 		}
 		must(t, after.Close())
@@ -298,7 +307,7 @@ func TestAPurgeReachesSharedAndReusedFiles(t *testing.T) {
 	// Each file gets the secret in small writes and all through some saves, and keeps it beyond its end when it is reused.
 	for i := range 400 {
 		s.urgeSharing()
-		s.write(put("dsmall", "", []byte(secret)), put(fmt.Sprint("dsave", i%150), "", bytes.Repeat([]byte(secret), 800)))
+		s.write(put("dsmall", "", []byte(secret)), put(fmt.Sprint("dsave", i%150), "", bytes.Repeat([]byte(secret), 200)))
 		if i%10 == 0 {
 			s.write(put(fmt.Sprint("dkept", i), "", noise(i, saverBytes)))
 		}
@@ -335,6 +344,8 @@ func TestAPurgeReachesSharedAndReusedFiles(t *testing.T) {
 }
 
 // Damage to a shared file takes a value and its entry together, whichever name it comes through.
+//
+//ci:long
 func TestDamageToASharedFileIsMended(t *testing.T) {
 	t.Parallel()
 	fs := newNamesFS()

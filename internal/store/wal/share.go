@@ -29,7 +29,7 @@ type Spare struct {
 	Number uint32
 	Size   int
 	// Logged is how many bytes the log has taken since the last spare, and Flood says that they came very fast.
-	Logged int
+	Logged int64
 	Flood  bool
 }
 

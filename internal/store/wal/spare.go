@@ -22,7 +22,6 @@ const (
 
 // lastSegment is what the spare goes by, of the segment that has just ended.
 type lastSegment struct {
-	bytes  int
 	spread time.Duration // over which to write the zeros, since the log's syncs would queue behind a burst
 	flood  bool
 }
@@ -30,10 +29,10 @@ type lastSegment struct {
 func (w *writer) lastSegment() lastSegment {
 	s := w.current
 	if s.used < s.size { // The rotation was asked for, and another may follow at once.
-		return lastSegment{bytes: s.used}
+		return lastSegment{}
 	}
 	lasted := time.Since(w.spareBegan)
-	return lastSegment{bytes: s.used, spread: min(lasted/2, longestSpread), flood: float64(s.used) > floodRate*lasted.Seconds()}
+	return lastSegment{spread: min(lasted/2, longestSpread), flood: float64(s.used) > floodRate*lasted.Seconds()}
 }
 
 // rotationDue reports whether the segment is full, and either the spare is ready or the segment has grown by half for lack of it.
@@ -61,7 +60,7 @@ func (w *writer) prepareSpare(retired []segment, last lastSegment) {
 		if err := next.growTo(size, goOn); err != nil {
 			o.Check(errors.Join(err, next.file.Close()))
 		}
-		spare := Spare{Path: o.segmentPath(next.segmentID), Number: number, Size: next.size, Logged: last.bytes, Flood: last.flood}
+		spare := Spare{Path: o.segmentPath(next.segmentID), Number: number, Size: next.size, Logged: w.logged.Swap(0), Flood: last.flood}
 		if o.Sharing != nil && !w.cut.Load() && o.Sharing.Share(spare) {
 			next.private = false
 			usePageCache(next.file) // Its values are about to be read.

@@ -35,6 +35,7 @@ type writer struct {
 	// oldestFull is the number of the oldest full segment, or 0.
 	oldestFull, currentNumber atomic.Uint32
 	fullBytes                 atomic.Int64 // of the full segments
+	logged                    atomic.Int64 // the bytes of the frames since the last spare was ready
 	// The segments up to these are not to be recycled, and not to be kept for anyone: see purge.go.
 	unrecycled, purged atomic.Uint32
 	// cut says that a purge is under way, so that no file is taken from the store, or shared with it.
@@ -194,6 +195,7 @@ func (w *writer) commit() error {
 		return err
 	}
 	w.current.used += size
+	w.logged.Add(int64(size))
 	w.frame.marks = w.frame.marks[:0]
 
 	for _, c := range w.chains { // The goroutine may have woken on another core.
