@@ -41,7 +41,7 @@ type Options struct {
 	Deliver func(now chain.Time, from string, m *chain.Message)
 	// Expect, if set, is first shown each group of messages, so that it can fetch the memory that they will need.
 	Expect func([]chain.Message)
-	// DeliverSignals is Expect and Deliver for a group of signals. They may overtake the messages that came with them.
+	// DeliverSignals is Expect and Deliver for a group of signals.
 	DeliverSignals func(now chain.Time, from string, signals []chain.Signal)
 	// Refused says that nothing listens where a node should.
 	Refused func(node string)

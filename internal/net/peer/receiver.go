@@ -90,9 +90,13 @@ func (r *Receiver) decodeFrame(frame []byte) (err error) {
 	for rest := body[1:]; len(rest) > 0 && err == nil; {
 		if !isSignal(rest) {
 			rest, err = unpack(rest, r.nextMessage())
-		} else if rest, err = r.signals.unpack(rest); len(r.signals.list) == GroupSize {
-			r.deliverSignals()
+			continue
 		}
+		// New entries must not overtake the message that fills a gap before them, or a busy chain's member might never get level.
+		if len(r.group) > 0 || len(r.signals.list) == GroupSize {
+			r.deliverGroup()
+		}
+		rest, err = r.signals.unpack(rest)
 	}
 	return err
 }

@@ -19,7 +19,7 @@ func signalOf(kind chain.Kind, valueBytes int) chain.Signal {
 	return s
 }
 
-func TestSignalsSurviveTheWireAmongMessages(t *testing.T) {
+func TestSignalsSurviveTheWireInOrderWithMessages(t *testing.T) {
 	var queue frames
 	var sent []chain.Signal
 	for i := range 3 * GroupSize {
@@ -29,6 +29,10 @@ func TestSignalsSurviveTheWireAmongMessages(t *testing.T) {
 		}
 		queue.add(&chain.Message{Kind: chain.Question})
 	}
+	for range 2 * GroupSize {
+		sent = append(sent, signalOf(chain.Mark, 0))
+		queue.addSignal(&sent[len(sent)-1])
+	}
 	stream := queue.take(nil)
 	for _, reader := range []io.Reader{bytes.NewReader(stream), iotest.HalfReader(bytes.NewReader(stream))} {
 		var got []chain.Signal
@@ -36,7 +40,11 @@ func TestSignalsSurviveTheWireAmongMessages(t *testing.T) {
 		questions := 0
 		mesh := Mesh{Options: Options{
 			Now:     func() chain.Time { return 0 },
-			Deliver: func(chain.Time, string, *chain.Message) { questions++ },
+			Deliver: func(chain.Time, string, *chain.Message) {
+				if questions++; len(got) != 3*questions {
+					t.Fatalf("question %d came after %d signals", questions, len(got))
+				}
+			},
 			DeliverSignals: func(_ chain.Time, _ string, signals []chain.Signal) {
 				for _, s := range signals {
 					s.Entries = slices.Clone(s.Entries)

@@ -57,7 +57,11 @@ func (r *Replica) mayOverwrite(p view.Position) bool {
 // setAside comes before entries are destroyed. One in a gap may have been
 // acknowledged, although nothing in this log shows it, so the Host keeps it for an operator.
 func (r *Replica) setAside(doomed []kv.Entry) {
-	r.setAsideThose(doomed, func(p view.Position) bool { return r.past.MustSetAside(p, r.isMember()) })
+	var marker view.Seq
+	if i := slices.IndexFunc(doomed, r.past.MayHaveCommittedOthers); i >= 0 {
+		marker = doomed[i].Seq
+	}
+	r.setAsideThose(doomed, func(p view.Position) bool { return p.Seq < marker || r.past.MustSetAside(p, r.isMember()) })
 }
 
 func (r *Replica) setAsideThose(entries []kv.Entry, match func(view.Position) bool) {

@@ -8,6 +8,7 @@ package lineage
 import (
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -100,6 +101,13 @@ func (p *Past) Ambiguous(at view.Position) bool { return at.Seq > 0 && at.View <
 // does not show it (C7). A member cannot compare its log first, so it also keeps what a forgotten gap may hold.
 func (p *Past) MustSetAside(at view.Position, isMember bool) bool {
 	return p.InGap(at) || isMember && at.View < p.forgot
+}
+
+// MayHaveCommittedOthers reports whether an entry is a marker in a gap, by which earlier entries may have committed that the
+// chain lacks although they rank below the gap. That is so if the chain went on from a view between theirs and the marker's,
+// whose head may have held less (V4).
+func (p *Past) MayHaveCommittedOthers(e kv.Entry) bool {
+	return slices.ContainsFunc(p.gaps, func(g view.Gap) bool { return g.Holds(e.Position) && e.PrevView < g.After.View })
 }
 
 // Surplus reports whether the map has no more use for a node's copy (C4). newest is the last view that the node knows.
