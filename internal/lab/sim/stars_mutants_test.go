@@ -18,6 +18,6 @@ func init() {
 		{"L3 a middle member of a star waits too", replicate, " && r.boundByPromise()", " && r.boundByPromise() && (!r.stream.IsStar() || r.isHead() || r.isTail())"},
 		{"W4 only the tail commits", replicate, "r.stream.Pass(mark)", "if r.stream.IsStar() && r.isHead() && r.isOpen() {\nr.learnCommit(mark)\n}\nr.stream.Pass(mark)"},
 		{"R5 a truncation lowers the mark", "protocol/chain/gate.go", "g.passed.Store(uint64(keep))", ""},
-		{"R5 and leaves dirty what the other entries touch", "protocol/chain/gate.go", "g.touched.lowerTo(keep)", "g.touched.lowerTo(0)"},
+		{"R5 and leaves dirty what the other entries touch", "protocol/chain/gate.go", "g.touched.LowerTo(keep)", "g.touched.LowerTo(0)"},
 	}...)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/dirty"
 )
 
 // Gate lets clean reads through without entering the Replica, so that they
@@ -35,7 +36,7 @@ type Gate struct {
 	sealedTag atomic.Pointer[kv.TagHash]
 	served    atomic.Uint32 // see Served
 
-	touched touched
+	touched dirty.Set
 
 	paired atomic.Pointer[pairedLease] // may outlast leaseEnds
 	// currentAsOf is a time such that all that commits before it is applied here. In a standstill it is in the future.
@@ -112,12 +113,12 @@ func (g *Gate) newest(keys [][]byte) view.Seq {
 	}
 	var newest view.Seq
 	for _, key := range keys {
-		newest = max(newest, g.touched.newest(xxhash.Sum64(key), view.Seq(g.applied.Load())))
+		newest = max(newest, g.touched.Newest(xxhash.Sum64(key), view.Seq(g.applied.Load())))
 	}
 	return newest
 }
 
-func (g *Gate) touch(hash uint64, seq view.Seq) { g.touched.add(hash, seq, view.Seq(g.applied.Load())) }
+func (g *Gate) touch(hash uint64, seq view.Seq) { g.touched.Add(hash, seq, view.Seq(g.applied.Load())) }
 
 // pass makes dirty the keys of the entries up to the durable mark. It must come before
 // the mark leaves this member, since from then on the tail may commit those entries.
@@ -128,7 +129,7 @@ func (g *Gate) pass(l *log, mark view.Seq) {
 	}
 	for _, e := range l.between(passed, mark) {
 		if isHuge(e) || releases(e) {
-			g.touched.addAll(e.Seq)
+			g.touched.AddAll(e.Seq)
 			continue
 		}
 		if carriesRows(e) {
@@ -154,7 +155,7 @@ func (g *Gate) touchKeys(e kv.Entry) {
 // takeBack follows a truncation of the log.
 func (g *Gate) takeBack(keep view.Seq) {
 	if g.passed.Load() > uint64(keep) {
-		g.touched.lowerTo(keep)
+		g.touched.LowerTo(keep)
 		g.passed.Store(uint64(keep))
 	}
 }
@@ -177,7 +178,7 @@ func (g *Gate) renew() {
 // close voids every ticket (R5), and forgets entries that may now be cut.
 func (g *Gate) close(applied view.Seq) {
 	g.generation.Store(0)
-	g.touched.lowerTo(0)
+	g.touched.LowerTo(0)
 	g.passed.Store(0)
 	g.applied.Store(uint64(applied))
 }

@@ -5,28 +5,15 @@ import (
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/question"
 )
-
-// maxQuestions is how many questions a member may have in flight, which bounds the tail's load (R3).
-const maxQuestions = 64
 
 // reads is a member's side of the R rules. The tail's is in answer.go.
 type reads struct {
-	waiting []waitingRead
-	dirty   dirtyKeys
-
-	lastQuestion uint64 // IDs never repeat within an incarnation (R3)
-	lastAnswer   uint64
-	writtenOff   uint64 // the questions up to this one may have been lost
-	questionDue  Time   // when the Tick that isQuestionDue has asked for comes
-	askedAt      Time   // no later than the last question was sent
-
-	// answered is the answer that reaches furthest. Once its commit point
-	// is applied, the state is current for every read that arrives before until.
-	answered struct {
-		until  Time
-		commit view.Seq
-	}
+	waiting     []waitingRead
+	dirty       dirtyKeys
+	asker       question.Asker
+	questionDue Time // when the Tick that isQuestionDue has asked for comes
 }
 
 type waitingRead struct {
@@ -60,8 +47,8 @@ func (r *Replica) readDeadline() Time {
 
 func (r *Replica) releaseReads() {
 	r.readsMayMove = false
-	if r.answered.commit <= r.log.applied.Seq {
-		r.gate.currentAsOf.Store(int64(r.answered.until))
+	if asOf, known := r.asker.CurrentAsOf(r.log.applied.Seq); known && r.gate.currentAsOf.Load() != int64(asOf) {
+		r.gate.currentAsOf.Store(int64(asOf))
 	}
 	kept := 0
 	for i := range r.waiting {
@@ -108,15 +95,12 @@ func (r *Replica) waitsInVain() bool {
 // it needs only what has committed. Either way it goes ahead when that much is applied (R4).
 func (r *Replica) isCurrentFor(w *waitingRead) bool {
 	if w.question == 0 {
-		w.question, w.needs = r.lastQuestion+1, r.gate.newest(w.Keys())
-		if w.arrived < r.askedAt { // It was already on this node when the last question left (R3).
-			w.question = r.lastQuestion
-		}
+		w.question, w.needs = r.asker.Serving(w.arrived), r.gate.newest(w.Keys())
 		if w.needs > r.log.committed && w.Keys() != nil && r.settings.Timing().Distant() {
 			w.needs = min(w.needs, r.newestExactly(w))
 		}
 	}
-	if r.lastAnswer >= w.question || w.arrived < r.answered.until {
+	if r.asker.IsAnswered(w.question, w.arrived) {
 		w.needs = min(w.needs, r.log.committed)
 	}
 	if r.anySilent && w.needs > r.log.committed && seesOnlyKeys(w.Read) {
@@ -131,14 +115,14 @@ func (r *Replica) isCurrentFor(w *waitingRead) bool {
 // shouldAsk gives a read a question of its own if none in flight will do, so that it waits for one
 // round trip and no more. While the tail stands still, one in flight will do for all (R6).
 func (r *Replica) shouldAsk(w *waitingRead) bool {
-	inFlight := r.lastQuestion - max(r.lastAnswer, r.writtenOff)
-	needsOwn := w.question > r.lastQuestion && !r.gate.TailStandsStill()
-	return !r.isTail() && (inFlight == 0 || needsOwn && inFlight < maxQuestions && r.isQuestionDue())
+	inFlight := r.asker.InFlight()
+	needsOwn := !r.asker.IsAsked(w.question) && !r.gate.TailStandsStill()
+	return !r.isTail() && (inFlight == 0 || needsOwn && inFlight < question.MostInFlight && r.isQuestionDue())
 }
 
 // isQuestionDue spreads the questions over the trip to a distant tail. If a burst of reads used them all up, the next would wait for two trips.
 func (r *Replica) isQuestionDue() bool {
-	due := r.askedAt + r.tail().trip/maxQuestions
+	due := r.asker.AskedAt() + r.tail().trip/question.MostInFlight
 	if r.now < due && r.questionDue != due {
 		r.questionDue = due
 		r.host.TickAfter(due - r.now)
@@ -147,9 +131,7 @@ func (r *Replica) isQuestionDue() bool {
 }
 
 func (r *Replica) askTail() {
-	r.lastQuestion++
-	r.askedAt = r.now
-	r.send(r.tail(), Message{Kind: Question, ID: r.lastQuestion, Asked: r.now, Reads: r.gate.dirtyReads.Swap(0)})
+	r.send(r.tail(), Message{Kind: Question, ID: r.asker.Ask(r.now), Asked: r.now, Reads: r.gate.dirtyReads.Swap(0)})
 }
 
 // onAnswer commits up to the tail's point. The read can then use the ordinary
@@ -157,31 +139,28 @@ func (r *Replica) askTail() {
 func (r *Replica) onAnswer(m *Message) {
 	r.learnCommit(m.Commit)
 	r.log.committed = max(r.log.committed, m.Commit) // Even below the view's marker, since both members are proven.
-	r.lastAnswer = max(r.lastAnswer, m.ID)
-	if r.standstill.Period == 0 { // Its clock may be too coarse to time one.
+	if r.standstill.Period == 0 {                    // Its clock may be too coarse to time one.
 		m.Still = 0
 	}
-	if until := m.Asked + lessDrift(m.Still); until > r.answered.until { // R3, R6
-		r.answered.until, r.answered.commit = until, m.Commit
-	}
+	r.asker.Hear(m.ID, m.Commit, m.Asked+lessDrift(m.Still)) // R3, R6
 	// From another region, word of a standstill comes when it is over.
 	r.gate.tailStandsStill.Store(m.Still > 0 && r.tail().trip < r.standstill.Period)
 	r.readsMayMove = true
 }
 
-// forgetAnswers follows any change of view. A standstill binds only the tail that
-// promised it, in that view, and the next may commit as soon as this member passes a mark (R6).
+// forgetAnswers follows any change of view (R6).
 func (r *Replica) forgetAnswers() {
-	r.answered.until = 0
+	r.asker.ForgetAnswers()
 	r.gate.currentAsOf.Store(0)
 	r.gate.tailStandsStill.Store(false)
-	r.writtenOff, r.readsMayMove = r.lastQuestion, true
+	r.readsMayMove = true
 }
 
 // restartReads treats the waiting reads as if they had just arrived, since what
 // they were waiting for may be cut from the log (R5).
 func (r *Replica) restartReads() {
-	r.askedAt, r.dirty, r.readsMayMove = 0, dirtyKeys{}, true
+	r.asker.Restart()
+	r.dirty, r.readsMayMove = dirtyKeys{}, true
 	for i := range r.waiting {
 		r.waiting[i].question = 0
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/question"
 	"github.com/tallow-arcade/picket/internal/protocol/timeofday"
 	"github.com/tallow-arcade/picket/internal/sys/invariants"
 )
@@ -156,8 +157,7 @@ type Replica struct {
 
 	// Entries and marks need the fields above. A sync or a commit needs these too. See PrefetchFields.
 	forCommits struct{}
-	standstill Standstill
-	answers
+	answers    question.Tail
 	reads
 	writes
 
@@ -168,6 +168,7 @@ type Replica struct {
 	// patience is how long a request may wait for a chain in trouble.
 	patience     Time
 	answersGiven uint64
+	standstill   Standstill
 	micros       micros
 	lastWant     want
 	leases
@@ -256,7 +257,7 @@ func (r *Replica) beat() {
 	r.renewLease()
 	r.repeatFlow()
 	r.lastWant = want{}
-	r.writtenOff = r.lastQuestion
+	r.asker.WriteOff()
 	r.repeatMajorityQuestion()
 	r.repeatFetch()
 	r.askWhoHolds()
@@ -331,7 +332,7 @@ func (r *Replica) fromMate(sender *mate, m *Message) {
 		r.learnCommit(m.Commit)
 	case Question:
 		if r.isTail() {
-			r.onQuestion(sender, m)
+			r.answers.Hear(r.now, sender.index, m.ID, m.Asked, int(m.Reads))
 		}
 	case Answer:
 		r.onAnswer(m)

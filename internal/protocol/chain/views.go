@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/lineage"
+	"github.com/tallow-arcade/picket/internal/protocol/question"
 )
 
 // membership is a replica's place in its newest view.
@@ -148,7 +149,7 @@ func (r *Replica) enter(v *view.View, place int) {
 	if r.isHead() != wasHead {
 		r.changeHead()
 	}
-	r.answers, r.level = answers{}, false
+	r.answers, r.level = question.NewTail(r.standstill), false
 	r.forgetAnswers()
 	if r.isShort() {
 		r.firstMajorityQuestion = r.lastMajorityQuestion + 1

@@ -1,4 +1,5 @@
-package chain
+// Package dirty tells a read whether its key may have a write in flight: rule R1 of docs/protocol.md.
+package dirty
 
 import (
 	"sync/atomic"
@@ -6,14 +7,14 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
-// touched is the dirty set. It has one writer, and its readers need no lock.
+// Set has one chain's dirty keys, by their hashes. It has one writer, and its readers need no lock.
 //
 // Each place holds the sequence number of the newest passed entry that touches a key, above a tag made of tagBits of that
 // key's hash. Nothing needs clearing, since a key is clean once that entry is applied. A clean key may be taken for a dirty
 // one, but never the other way round.
 //
-// A chain seldom has more than a few dirty keys, and those lie here, beside the rest of the Gate. Any more go to a hash table.
-type touched struct {
+// A chain seldom has more than a few dirty keys, and those lie here, in the Set itself. Any more go to a hash table.
+type Set struct {
 	// spilled is the newest entry that has a key in the table, and all the newest that touches every key.
 	spilled, all atomic.Uint64
 	near         [8]atomic.Uint64
@@ -25,22 +26,22 @@ const (
 	tagMask = 1<<tagBits - 1
 	// anyTag matches every key. A key gets it if all the places of its bucket are dirty.
 	anyTag = 0
-	// With one place to a bucket, the writes that are on their way between regions would send over 1% of clean reads to the Replica.
+	// With one place to a bucket, the writes that are on their way between regions would send over 1% of clean reads to the replica.
 	bucketSize = 4
 )
 
 func tagOf(hash uint64) uint64 { return max(hash>>(64-tagBits), anyTag+1) }
 
-func (t *touched) bucket(hash uint64) []atomic.Uint64 {
-	table := t.table.Load()
+func (s *Set) bucket(hash uint64) []atomic.Uint64 {
+	table := s.table.Load()
 	return table[hash*bucketSize%uint64(len(table)):][:bucketSize]
 }
 
-// newest returns the last entry that touches the key. If that is applied, it may return an earlier one.
-func (t *touched) newest(hash uint64, applied view.Seq) view.Seq {
-	newest := max(t.all.Load(), newestIn(t.near[:], tagOf(hash)))
-	if t.spilled.Load() > uint64(applied) {
-		newest = max(newest, newestIn(t.bucket(hash), tagOf(hash)))
+// Newest returns the last entry that touches the key. If that is applied, it may return an earlier one.
+func (s *Set) Newest(hash uint64, applied view.Seq) view.Seq {
+	newest := max(s.all.Load(), newestIn(s.near[:], tagOf(hash)))
+	if s.spilled.Load() > uint64(applied) {
+		newest = max(newest, newestIn(s.bucket(hash), tagOf(hash)))
 	}
 	return view.Seq(newest)
 }
@@ -54,18 +55,18 @@ func newestIn(places []atomic.Uint64, tag uint64) (newest uint64) {
 	return newest
 }
 
-// add says that an entry, which is no earlier than any so far, touches a key.
-func (t *touched) add(hash uint64, seq, applied view.Seq) {
-	if put(t.near[:], tagOf(hash), seq, applied) {
+// Add says that an entry, which is no earlier than any so far, touches a key.
+func (s *Set) Add(hash uint64, seq, applied view.Seq) {
+	if put(s.near[:], tagOf(hash), seq, applied) {
 		return
 	}
-	if t.table.Load() == nil {
-		t.table.Store(new([512]atomic.Uint64))
+	if s.table.Load() == nil {
+		s.table.Store(new([512]atomic.Uint64))
 	}
-	if bucket := t.bucket(hash); !put(bucket, tagOf(hash), seq, applied) {
+	if bucket := s.bucket(hash); !put(bucket, tagOf(hash), seq, applied) {
 		bucket[0].Store(uint64(seq)<<tagBits | anyTag)
 	}
-	t.spilled.Store(uint64(seq))
+	s.spilled.Store(uint64(seq))
 }
 
 // put reports whether one of the places was clean, or had the same tag.
@@ -79,12 +80,12 @@ func put(places []atomic.Uint64, tag uint64, seq, applied view.Seq) bool {
 	return false
 }
 
-// addAll says that an entry touches every key.
-func (t *touched) addAll(seq view.Seq) { t.all.Store(uint64(seq)) }
+// AddAll says that an entry touches every key.
+func (s *Set) AddAll(seq view.Seq) { s.all.Store(uint64(seq)) }
 
-// lowerTo forgets the entries after keep. An earlier entry may have touched one of their keys too, and no place shows
+// LowerTo forgets the entries after keep. An earlier entry may have touched one of their keys too, and no place shows
 // that. So those keys stay dirty until keep is applied.
-func (t *touched) lowerTo(keep view.Seq) {
+func (s *Set) LowerTo(keep view.Seq) {
 	lower := func(places []atomic.Uint64) {
 		for i := range places {
 			if p := places[i].Load(); p>>tagBits > uint64(keep) {
@@ -92,10 +93,10 @@ func (t *touched) lowerTo(keep view.Seq) {
 			}
 		}
 	}
-	lower(t.near[:])
-	if table := t.table.Load(); table != nil {
+	lower(s.near[:])
+	if table := s.table.Load(); table != nil {
 		lower(table[:])
 	}
-	t.spilled.Store(min(t.spilled.Load(), uint64(keep)))
-	t.all.Store(min(t.all.Load(), uint64(keep)))
+	s.spilled.Store(min(s.spilled.Load(), uint64(keep)))
+	s.all.Store(min(s.all.Load(), uint64(keep)))
 }

@@ -1,4 +1,4 @@
-package chain
+package dirty
 
 import (
 	"math/rand/v2"
@@ -14,7 +14,7 @@ func TestNoDirtyKeyIsTakenForCleanThroughTruncations(t *testing.T) { // R1, R5
 	for i := range hashes {
 		hashes[i] = random.Uint64() &^ 0x7c
 	}
-	var set touched
+	var set Set
 	var log []uint64 // each entry's key
 	applied := 0
 	for range 20_000 {
@@ -23,13 +23,13 @@ func TestNoDirtyKeyIsTakenForCleanThroughTruncations(t *testing.T) { // R1, R5
 			applied += random.IntN(len(log) - applied + 1)
 		case 1:
 			log = log[:applied+random.IntN(len(log)-applied+1)]
-			set.lowerTo(view.Seq(len(log)))
+			set.LowerTo(view.Seq(len(log)))
 		default:
 			log = append(log, hashes[random.IntN(len(hashes))])
-			set.add(log[len(log)-1], view.Seq(len(log)), view.Seq(applied))
+			set.Add(log[len(log)-1], view.Seq(len(log)), view.Seq(applied))
 		}
 		for i := applied; i < len(log); i++ {
-			if newest := int(set.newest(log[i], view.Seq(applied))); newest <= i || newest > len(log) {
+			if newest := int(set.Newest(log[i], view.Seq(applied))); newest <= i || newest > len(log) {
 				t.Fatalf("the key of entry %d of %d is dirty up to entry %d", i+1, len(log), newest)
 			}
 		}
