@@ -25,3 +25,5 @@ func (r *replica) Aim(spare backend.Glance, key []byte) backend.Glance {
 	r.node.store.Aim(g, r.disk, r.id, key)
 	return g
 }
+
+func (r *replica) IsNewcomer(keys [][]byte) bool { return r.disk.IsNewcomer(keys) }

@@ -214,7 +214,9 @@ type fakeChain struct {
 	diskDelay   atomic.Int64 // for each read; if it is set, nothing is in memory
 	evicted     sync.Map     // the keys that end in these words are not in memory, and take so long to read
 	headLostAt  atomic.Pointer[time.Time]
-	warmMates   sync.Map // by node
+	warmMates   sync.Map    // by node
+	newcomers   atomic.Bool // all keys are those of players who are new to every member
+	slowDisks   sync.Map    // by node, what each read takes in place of diskDelay
 
 	stateMu   sync.RWMutex
 	committed *kv.Memory
@@ -394,7 +396,9 @@ type fakeReading fakeChain
 
 // State copies the keys that are named, since a streamed read keeps its state open.
 func (r *fakeReplica) State(keys ...[]byte) kv.Reading {
-	if delay := r.diskDelay.Load(); delay > 0 {
+	if delay, slow := r.slowDisks.Load(r.node); slow {
+		time.Sleep(delay.(time.Duration))
+	} else if delay := r.diskDelay.Load(); delay > 0 {
 		time.Sleep(time.Duration(delay))
 	}
 	r.stateMu.RLock()
@@ -414,6 +418,8 @@ func (r *fakeReplica) State(keys ...[]byte) kv.Reading {
 	snapshot.stateMu.RLock()
 	return (*fakeReading)(snapshot)
 }
+
+func (r *fakeReplica) IsNewcomer([][]byte) bool { return r.newcomers.Load() }
 
 func (r *fakeReplica) Holds(keys [][]byte) bool {
 	state := r.Peek()

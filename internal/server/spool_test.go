@@ -52,6 +52,8 @@ type fakeSpool struct {
 	size   int64
 }
 
+func (f *fakeStore) WatchDiskWaits(func()) func() int { return nil }
+
 func (f *fakeStore) NewSpool() (kv.Spool, error) { return &fakeSpool{store: f}, nil }
 
 func (s *fakeSpool) Push(piece []byte) error {

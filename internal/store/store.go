@@ -109,6 +109,8 @@ type Store struct {
 	small          *cache.Cache
 	large          *largeKeys
 	misses         misses
+	newcomers      newcomers
+	waits          disk.Waits
 
 	writeBacks writeBacks
 	chainCount atomic.Int64
@@ -150,6 +152,7 @@ type Store struct {
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts.withDefaults(), cores: runtime.GOMAXPROCS(0), chains: map[view.ChainID]*Chain{}}
 	s.large, s.writeBacks.semaphore = newLargeKeys(s.opts.largeKeyBytes()), make(chan struct{}, maxWriteBacks)
+	s.newcomers = newNewcomers(s.opts.smallKeyBytes())
 	s.digests, s.scrubs = s.pacer.Stream(pacer.Fixed(digestRate)), s.pacer.Stream(pacer.Fixed(scrubRate))
 	s.feedReads, s.readingFeed = s.pacer.Stream(pacer.Fixed(feedRate)), make(chan struct{}, maxFeedReads)
 	s.damage = damage{mender: wait.NewSignal(), scrubber: wait.NewSignal(),
@@ -214,7 +217,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	if s.engine, err = engine.Open(engine.Options{Dir: o.path(dataDir, stateDir), IncomingDir: o.path(dataDir, incomingDir),
-		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, BeforeTable: s.syncFiles,
+		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, Waits: &s.waits, BeforeTable: s.syncFiles,
 		Spare: s.spareBytes, NextBlob: func() uint32 { return uint32(s.blobs.NextID()) }, Damaged: s.noteDamage(Tables), Fail: s.check}); err != nil {
 		return err
 	}

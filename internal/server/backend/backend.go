@@ -64,6 +64,9 @@ type Replica interface {
 	Peek(together ...[]byte) Peek
 	// Holds reports whether the keys are most likely in memory, and asks for that memory.
 	Holds(keys [][]byte) bool
+	// IsNewcomer reports whether the keys are those of a player who is not in memory, and who was not asked for
+	// until just now. It counts as asking.
+	IsNewcomer(keys [][]byte) bool
 	// Aim returns a glance at a user's key, and asks for its memory. It uses the spare one again, which may be nil.
 	Aim(spare Glance, key []byte) Glance
 	// History returns the applied entries. Like State, it is for a read that has been admitted.

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// diskReaders is about as many reads as a disk serves at once.
-	diskReaders = 32
 	// pieceMakers are few, since a piece may be mostly work for a core, which the rest of the node needs too.
 	pieceMakers = 4
 	// scriptMakers are as many of them as one user's scripts may have. A script may keep one busy for 0.2 s.
@@ -19,19 +17,24 @@ const (
 
 // diskPool runs the reads that memory cannot serve, fetches the keys of writes, and makes large replies, whole or in pieces.
 // So the event loop never waits for the disk, and a pipeline's misses overlap.
+// The budget bounds its queues.
 type diskPool struct {
-	// A read that its client is waiting for does not queue behind those of deep pipelines.
-	// The budget bounds the queues long before they are full.
-	awaited, ahead, pieces chan *call
-	movedAt                atomic.Int64 // the uptime at which a read last ended
-	scriptTurns            sync.Map     // a *wait.Semaphore of scriptMakers for each user's name
+	// Reads of keys that are not in memory have readers of their own. So a crowd of idle players who return
+	// holds up neither writes, nor the large values of the players who are in memory.
+	forMisses, forOthers *readers
+
+	pieces      chan *call
+	movedAt     atomic.Int64 // the uptime at which a read last ended
+	promptness  promptness
+	mates       sync.Map // a *promptness for each node's name
+	scriptTurns sync.Map // a *wait.Semaphore of scriptMakers for each user's name
 
 	running sync.WaitGroup
 	close   func()
 }
 
-func newDiskPool(node *backend.Node) *diskPool {
-	d := &diskPool{awaited: make(chan *call, 1<<15), ahead: make(chan *call, 1<<15), pieces: make(chan *call, 1<<15)}
+func newDiskPool(node *backend.Node, store Store) *diskPool {
+	d := &diskPool{pieces: make(chan *call, 1<<15)}
 	for range pieceMakers {
 		d.running.Go(func() {
 			for c := range d.pieces {
@@ -41,33 +44,50 @@ func newDiskPool(node *backend.Node) *diskPool {
 			}
 		})
 	}
-	for range diskReaders {
-		d.running.Go(func() {
-			for c := d.next(); c != nil; c = d.next() {
-				if c.reading {
-					c.readDisk()
-				} else {
-					backend.Fetch(c.replica, &c.request, c.reply)
-				}
-				d.movedAt.Store(int64(node.Uptime()))
-				c.Done(nil)
+	options := readerOptions{now: node.Uptime, work: func(c *call) { d.read(c, node) }}
+	var made atomic.Bool // The store is reading already.
+	if store != nil {
+		options.waiting = store.WatchDiskWaits(func() {
+			if made.Load() {
+				d.forOthers.noteWait()
+				d.forMisses.noteWait()
 			}
 		})
 	}
+	d.forOthers = newReaders(options)
+	options.givesWay = true
+	d.forMisses = newReaders(options)
+	made.Store(true)
 	d.close = sync.OnceFunc(func() {
-		close(d.awaited)
+		d.forMisses.close()
+		d.forOthers.close()
 		close(d.pieces)
 		d.running.Wait()
 	})
 	return d
 }
 
-func (d *diskPool) next() (c *call) {
-	select {
-	case c = <-d.awaited:
-	case c = <-d.ahead:
+// read is a disk reader's job.
+func (d *diskPool) read(c *call, node *backend.Node) {
+	began := node.Uptime()
+	d.promptness.begin(began)
+	if c.reading {
+		c.readDisk()
+	} else {
+		backend.Fetch(c.replica, &c.request, c.reply)
 	}
-	return c
+	now := node.Uptime()
+	d.promptness.end(now, now-began)
+	d.movedAt.Store(int64(now))
+	c.Done(nil)
+}
+
+func (d *diskPool) mate(node string) *promptness {
+	mate, known := d.mates.Load(node)
+	if !known {
+		mate, _ = d.mates.LoadOrStore(node, new(promptness))
+	}
+	return mate.(*promptness)
 }
 
 // roomForPiece is makeRoom for a piece of a local read. One that is to run a script first takes a turn among
@@ -97,10 +117,10 @@ func (p *Pipeline) sendToDisk(c *call) {
 	switch d := p.shared.disk; {
 	case c.reading && c.step != readDisk:
 		d.pieces <- c
-	case c == p.front:
-		d.awaited <- c
+	case c.reading && !c.replica.Holds(c.Keys()):
+		d.forMisses.add(c, c == p.front, p.now)
 	default:
-		d.ahead <- c
+		d.forOthers.add(c, c == p.front, p.now)
 	}
 }
 

@@ -154,6 +154,9 @@ func (p *Pipeline) runRead(c *call) bool {
 		}
 		p.sendToDisk(c)
 	case readDisk:
+		if p.passOn(c) {
+			return true
+		}
 		if p.pausing(c.lane) || !p.makeRoom(c, p.shared.Budget.Replies) {
 			return false
 		}

@@ -27,6 +27,7 @@ func (p *Pipeline) route(c *call) (*forward.Link, error) {
 	if c == l.First() && p.changedChain(l) { // No call is under way, so the lane may follow its slot (P1).
 		l.chain, _ = p.node.ChainOf(l.slot)
 		l.detour, l.retries, l.pauseUntil = forward.Detour{}, 0, 0
+		l.pass.failed = true
 	}
 	if c.request.Unbound() { // No other node could run it. It is held for a moment, so that the writes behind it are refused with it (P3).
 		if until := c.started + retryPause; p.now < until {
@@ -63,6 +64,8 @@ func (p *Pipeline) route(c *call) (*forward.Link, error) {
 		key.Node = l.detour.In(v)
 	case c.Writes:
 		key.Node = v.Members[0].Node
+	case l.pass.leads(c):
+		key.Node = l.pass.to
 	case v.Names(p.node.Name):
 		key.Node = p.selfUnlessCold(l.chain, key)
 	default:

@@ -13,10 +13,12 @@ import (
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
-// Store is what streamed reads need of the node's store.
+// Store is what streamed reads and disk readers need of the node's store.
 type Store interface {
 	Pinned() kv.Pinned
 	NewSpool() (kv.Spool, error)
+	// WatchDiskWaits has began called whenever a read is about to wait for the disk, and returns a count of those that do.
+	WatchDiskWaits(began func()) (waiting func() int)
 }
 
 const (

@@ -37,6 +37,7 @@ type Options struct {
 	CacheBytes  int64 // for Pebble's blocks
 	Logger      *slog.Logger
 	Pacer       *pacer.Pacer
+	Waits       *disk.Waits // is told of each read of a table
 	// BeforeTable is called before each table is started. Whatever the values that
 	// have been written so far refer to must be on disk when it returns.
 	BeforeTable func()

@@ -8,11 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 )
 
 func testOptions(t *testing.T) Options {
-	return Options{Dir: "state", IncomingDir: "incoming", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Pacer: new(pacer.Pacer),
+	return Options{Dir: "state", IncomingDir: "incoming", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Pacer: new(pacer.Pacer), Waits: new(disk.Waits),
 		Spare:       func() int64 { return 1 << 40 },
 		BeforeTable: func() {}, NextBlob: func() uint32 { return 0 },
 		Damaged: func(err error) { t.Error(err) }, Fail: func(err error) { panic(err) }}

@@ -107,7 +107,9 @@ type tableInput struct {
 
 // ReadAt takes a short read for damage, since Pebble asks only for what the table once had. It does not return from any other error.
 func (f tableInput) ReadAt(p []byte, offset int64) (int, error) {
+	began := f.engine.opts.Waits.Begin()
 	n, err := f.File.ReadAt(p, offset)
+	f.engine.opts.Waits.End(began)
 	if n == len(p) {
 		return n, nil
 	} else if !errors.Is(err, io.EOF) {

@@ -21,3 +21,9 @@ func RunAtLowPriority(work func()) {
 	}()
 	<-done
 }
+
+// GiveWay lets the goroutines that are ready run first, and then the threads that want this core.
+func GiveWay() {
+	runtime.Gosched()
+	unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+}

@@ -62,6 +62,9 @@ func (s *Store) connect(ctx context.Context, addr string) (*socket, error) {
 			_, err = k.ask("AUTH", s.options.User, s.options.Password)
 		}
 	}
+	if err == nil && s.options.ReadFrom == Near && !s.isRedis() { // A node knows the Go client by this.
+		_, err = k.ask("PICKET", "CLUSTER")
+	}
 	if err != nil {
 		k.close()
 		return nil, err
