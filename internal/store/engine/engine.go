@@ -61,6 +61,7 @@ type Engine struct {
 	usage    usage
 	sizes    atomic.Pointer[sync.Map] // of chains, as Size has found them since the tables last changed
 	fresh    freshKeys
+	filters  groupFilters
 	incoming atomic.Uint64 // names the tables that are being received
 	watched  atomic.Int64  // when watchDepth last looked, in Unix seconds
 
@@ -95,6 +96,8 @@ func Open(opts Options) (*Engine, error) {
 	e := &Engine{opts: opts, demand: newDemand(), cutter: wait.NewSignal(), suspects: map[string]bool{}}
 	e.failedReads.spoiled = map[int]bool{}
 	e.forgetSizes()
+	e.filters.wanted = wait.NewSignal()
+	e.filters.byMark.Store(new(map[string]bitFilter))
 	if err := opts.FS.RemoveAll(opts.IncomingDir); err != nil {
 		return nil, err
 	}
@@ -113,6 +116,7 @@ func Open(opts Options) (*Engine, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var cutter sync.WaitGroup
 	cutter.Go(func() { e.cutWhenDue(ctx) })
+	cutter.Go(func() { e.filterWhenWanted(ctx) })
 	e.stopCutter = func() { cancel(); cutter.Wait() }
 	return e, nil
 }

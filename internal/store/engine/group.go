@@ -18,8 +18,8 @@ import (
 // It reads only the blocks that have the group. Pebble's bloom filters are no help to a range,
 // which would otherwise cost a block of every level, and of every sublevel of L0.
 func (r *Reader) Group(g kv.Group, yield func(key []byte, stored record.Record) bool) bool {
-	// Pebble appends a filter of its own.
-	filters := append(make([]pebble.BlockPropertyFilter, 0, 2), signOf(g))
+	r.tablesWith = tablesWith{groupHash(r.chain, g), &r.engine.filters}
+	filters := append(r.filters[:0], &r.tablesWith, signOf(g))
 	r.it.SetOptions(&pebble.IterOptions{UseL6Filters: true, PointKeyFilters: filters})
 	defer r.it.SetOptions(&pebble.IterOptions{UseL6Filters: true})
 	return r.NextGroup(g, yield)

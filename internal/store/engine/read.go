@@ -25,6 +25,9 @@ type Reader struct {
 	holes, gaps  Spans
 	emptied      *Emptied // once it has passed over ManyDeleted rows
 	err          error
+
+	tablesWith tablesWith
+	filters    [3]pebble.BlockPropertyFilter // for Group. Pebble appends one of its own.
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
