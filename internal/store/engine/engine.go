@@ -61,9 +61,10 @@ type Engine struct {
 	usage    usage
 	sizes    atomic.Pointer[sync.Map] // of chains, as Size has found them since the tables last changed
 	fresh    freshKeys
-	filters  groupFilters
 	incoming atomic.Uint64 // names the tables that are being received
 	watched  atomic.Int64  // when watchDepth last looked, in Unix seconds
+
+	directories directories
 
 	// noting is held from reading the checkpoints until they are noted, and while a chain is replaced. It comes before cutting.
 	noting sync.Mutex
@@ -96,8 +97,7 @@ func Open(opts Options) (*Engine, error) {
 	e := &Engine{opts: opts, demand: newDemand(), cutter: wait.NewSignal(), suspects: map[string]bool{}}
 	e.failedReads.spoiled = map[int]bool{}
 	e.forgetSizes()
-	e.filters.wanted = wait.NewSignal()
-	e.filters.byMark.Store(new(map[string]bitFilter))
+	e.directories.due = wait.NewSignal()
 	if err := opts.FS.RemoveAll(opts.IncomingDir); err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func Open(opts Options) (*Engine, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var cutter sync.WaitGroup
 	cutter.Go(func() { e.cutWhenDue(ctx) })
-	cutter.Go(func() { e.filterWhenWanted(ctx) })
+	cutter.Go(func() { e.keepDirectory(ctx) })
 	e.stopCutter = func() { cancel(); cutter.Wait() }
 	return e, nil
 }
@@ -201,6 +201,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		},
 	}
 	o.AddEventListener(e.sizeListener())
+	o.AddEventListener(e.directories.listener())
 	// The other levels follow from these.
 	o.TargetFileSizes[0] = 16 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

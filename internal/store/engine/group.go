@@ -15,11 +15,14 @@ import (
 // Group yields the records whose keys start with the group, and reports whether it came to their end.
 // Damage stops it, but does not set Err: the key that the caller is after may well be sound.
 //
-// It reads only the blocks that have the group. Pebble's bloom filters are no help to a range,
+// It reads only the blocks that have the group, by the directory if it can. Pebble's bloom filters are no help to a range,
 // which would otherwise cost a block of every level, and of every sublevel of L0.
 func (r *Reader) Group(g kv.Group, yield func(key []byte, stored record.Record) bool) bool {
-	r.tablesWith = tablesWith{groupHash(r.chain, g), &r.engine.filters}
-	filters := append(r.filters[:0], &r.tablesWith, signOf(g))
+	if r.engine.directories.noteMiss(); r.directGroup(g) {
+		return r.group.each(yield)
+	}
+	// Pebble appends a filter of its own.
+	filters := append(make([]pebble.BlockPropertyFilter, 0, 2), signOf(g))
 	r.it.SetOptions(&pebble.IterOptions{UseL6Filters: true, PointKeyFilters: filters})
 	defer r.it.SetOptions(&pebble.IterOptions{UseL6Filters: true})
 	return r.NextGroup(g, yield)

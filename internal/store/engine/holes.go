@@ -249,7 +249,7 @@ func (b *Batch) Fill(spans Spans) {
 			b.strike(s)
 		}
 	}
-	b.fills = spans
+	b.fills, b.places = spans, append(b.places, wholeChain(b.chain))
 }
 
 // rowIn is appendRow for a bound, which may lie just outside its section's keys.

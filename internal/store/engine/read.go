@@ -26,17 +26,18 @@ type Reader struct {
 	emptied      *Emptied // once it has passed over ManyDeleted rows
 	err          error
 
-	tablesWith tablesWith
-	filters    [3]pebble.BlockPropertyFilter // for Group. Pebble appends one of its own.
+	directory *directory // as it was before the Reader was opened, if there was one
+	group     *groupRows
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
 
 // Read opens a Reader. It does no I/O.
 func (e *Engine) Read(chain view.ChainID) (r *Reader) {
-	cuts := e.cuts.Load()
+	cuts, directory := e.cuts.Load(), e.directories.present.Load()
 	holes := e.withHoles(func() { r = e.readFrom(e.db, chain, nil) }, func() { r.Close() })
 	r.holes, r.gaps, r.err = holes[chain], holes[gapsID(chain)], e.cutSince(cuts)
+	r.directory = directory
 	return r
 }
 
@@ -61,7 +62,7 @@ func (e *Engine) readFrom(source pebble.Reader, chain view.ChainID, holes holes)
 // Close ends the Reader.
 func (r *Reader) Close() {
 	r.engine.isDamage(r.it.Close())
-	r.it, r.emptied = nil, nil
+	r.it, r.emptied, r.directory = nil, nil, nil
 	readers.Put(r)
 }
 

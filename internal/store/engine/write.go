@@ -28,6 +28,7 @@ type Batch struct {
 	reader *Reader // nil until it is needed
 	key    []byte  // scratch
 
+	places    []place // of the records that it changes
 	newBundle newBundle
 	oldBundle oldBundle
 
@@ -60,14 +61,27 @@ func (b *Batch) Commit(at disk.Checkpoint) {
 	e.cutting.RLock()
 	defer e.cutting.RUnlock()
 	e.setLatest(b.chain, at)
-	e.check(b.pebble.Commit(pebble.NoSync))
-	e.check(b.pebble.Close())
+	e.directories.stamp(b.places)
+	e.commit(b.pebble, b.chain, at)
 	if b.fills != nil {
 		e.removeHoles(b.chain, b.fills, b.leaves)
 	}
 	if b.filledRows != nil {
 		e.changeHoles(func(h holes) holes { return h.without(gapsID(b.chain), b.filledRows) })
 	}
+}
+
+// commit ends one of Pebble's batches, which has the checkpoint. The caller holds cutting, to read.
+func (e *Engine) commit(batch *pebble.Batch, chain view.ChainID, at disk.Checkpoint) {
+	e.check(batch.Commit(pebble.NoSync))
+	seqNum := batch.SeqNum()
+	e.check(batch.Close())
+	if seqNum == 0 { // Pebble forgets the number of a huge batch, so a small one stands in for it.
+		batch = e.db.NewBatch()
+		e.check(batch.Set(prefix(sectionCheckpoints, chain), e.encodeCheckpoint(at), nil))
+		e.commit(batch, chain, at)
+	}
+	raise(&e.directories.written, uint64(seqNum))
 }
 
 func (b *Batch) read() *Reader {
@@ -81,6 +95,9 @@ func (b *Batch) read() *Reader {
 // has no rows, and that it stays small and keeps a field, unless the delta is whole.
 func (b *Batch) ChangeRecord(key []byte, delta record.Record) {
 	b.key = appendRecordKey(b.key[:0], b.chain, key)
+	if at := placeOfRow(b.key); len(b.places) == 0 || b.places[len(b.places)-1] != at {
+		b.places = append(b.places, at)
+	}
 	switch {
 	case !delta.IsWhole():
 		b.engine.check(b.pebble.Merge(b.key, delta, nil))
