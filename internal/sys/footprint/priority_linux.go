@@ -25,5 +25,5 @@ func RunAtLowPriority(work func()) {
 // GiveWay lets the goroutines that are ready run first, and then the threads that want this core.
 func GiveWay() {
 	runtime.Gosched()
-	unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // To tell Go's scheduler would wake its monitor thread.
 }
