@@ -113,7 +113,7 @@ type file struct {
 
 func (f *file) setHandle(handle vfs.File) {
 	f.handle, f.fd = handle, handle.Fd()
-	forgoAccessTimes(f.fd)
+	disk.ForgoAccessTimes(f.fd)
 }
 
 // allFiles returns a map that never changes. It has the retired files too, until they are removed.
@@ -156,10 +156,10 @@ func (r Ref) Read(dst []byte, file io.ReaderAt) error {
 }
 
 // TryRead is Read, unless that would fail, or need the disk. It is for those who must go on while the disk stalls.
-func (s *Store) TryRead(dst []byte, ref Ref) bool { return s.tryRead(dst, ref, readCached) }
+func (s *Store) TryRead(dst []byte, ref Ref) bool { return s.tryRead(dst, ref, disk.ReadCached) }
 
 // ReadOrFetch is TryRead, but has the kernel start to fetch a value that it lacks. That may wait for a disk that stalls.
-func (s *Store) ReadOrFetch(dst []byte, ref Ref) bool { return s.tryRead(dst, ref, readOrFetch) }
+func (s *Store) ReadOrFetch(dst []byte, ref Ref) bool { return s.tryRead(dst, ref, disk.ReadOrFetch) }
 
 func (s *Store) tryRead(dst []byte, ref Ref, read func(fd uintptr, dst []byte, offset int64) bool) bool {
 	f := s.allFiles()[ref.File()]

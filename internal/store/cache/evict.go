@@ -3,8 +3,10 @@ package cache
 import (
 	"math/rand/v2"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 )
 
 // Eviction is a segmented LRU, by sampling. A key is proven once it has been read twice, a while
@@ -77,8 +79,14 @@ func (s *shard) admit(class uint8) use {
 func (s *shard) evictOne() {
 	type choice struct{ at, age int }
 	oldest, oldestUnproven, unproven := choice{age: -1}, choice{age: -1}, 0
-	for at, left := rand.N(s.slots), min(sampleKeys, s.keys); left > 0; at = s.after(at) {
-		slot := s.slot(at)
+	var run []slot // from at to the end of its page
+	for at, left := rand.N(s.slots), min(sampleKeys, s.keys); left > 0; at, run = s.after(at), run[1:] {
+		if len(run) == 0 {
+			memory := s.pool.arena.at(s.table, at*slotBytes)
+			prefetch.Bytes(memory[:min(len(memory), 2*sampleKeys*slotBytes)])
+			run = unsafe.Slice(s.slot(at), len(memory)/slotBytes)
+		}
+		slot := &run[0]
 		if slot.free() {
 			continue
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/record"
+	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
 // maxDirectBytes of blocks are read for one group. A larger one is left to Pebble, which stops when its caller does.
@@ -30,6 +31,7 @@ type directTable struct {
 
 	mu   sync.RWMutex
 	file vfs.File // nil once it is closed
+	fd   uintptr
 }
 
 var errNotDirect = errors.New("only Pebble can read the table")
@@ -51,6 +53,9 @@ func (e *Engine) openDirect(path string, filtered bool) *directTable {
 	}
 	if t.file, err = e.opts.FS.Open(path, vfs.RandomReadsOption); err != nil {
 		return nil
+	}
+	if t.fd = t.file.Fd(); t.fd != vfs.InvalidFd {
+		disk.ForgoAccessTimes(t.fd)
 	}
 	return t
 }
@@ -105,12 +110,16 @@ func (t *directTable) close() {
 	t.file = nil
 }
 
-func (t *directTable) readAt(into []byte, offset uint32) bool {
+func (t *directTable) readAt(into []byte, offset uint32, waits *disk.Waits) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	if t.file == nil {
 		return false
 	}
+	if t.fd != vfs.InvalidFd && disk.ReadCached(t.fd, into, int64(offset)) {
+		return true
+	}
+	defer waits.End(waits.Begin())
 	n, _ := t.file.ReadAt(into, int64(offset))
 	return n == len(into)
 }
@@ -206,10 +215,7 @@ func (g *groupRows) readBlock(e *Engine, t *directTable, i int) bool {
 	}
 	g.blocks = slices.Grow(g.blocks, max(start+size-len(g.blocks), 2*alignment))[:start+size]
 	data, length := g.blocks[start:], size-block.TrailerLen
-	began := e.opts.Waits.Begin()
-	read := t.readAt(data, t.offsets[i])
-	e.opts.Waits.End(began)
-	if !read || block.CompressionIndicator(data[length]) != block.NoCompressionIndicator ||
+	if !t.readAt(data, t.offsets[i], e.opts.Waits) || block.CompressionIndicator(data[length]) != block.NoCompressionIndicator ||
 		block.ValidateChecksum(t.checksum, data, block.Handle{Length: uint64(length)}) != nil {
 		return false
 	}

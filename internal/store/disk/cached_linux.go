@@ -1,4 +1,4 @@
-package blob
+package disk
 
 import (
 	"os"
@@ -12,15 +12,15 @@ import (
 
 var pageBytes = int64(os.Getpagesize())
 
-// forgoAccessTimes keeps reads of the file out of the file system's journal. Only the file's owner may ask for that.
-func forgoAccessTimes(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_NOATIME) }
+// ForgoAccessTimes keeps reads of the file out of the file system's journal. Only the file's owner may ask for that.
+func ForgoAccessTimes(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_NOATIME) }
 
-// readCached fills dst, which is not empty, if the page cache has all of it. It leaves the disk alone,
+// ReadCached fills dst, which is not empty, if the page cache has all of it. It leaves the disk alone,
 // so its calls are made without telling Go's scheduler, which would wake its monitor thread.
-func readCached(fd uintptr, dst []byte, offset int64) bool {
+func ReadCached(fd uintptr, dst []byte, offset int64) bool {
 	part, found := unix.CachestatRange{Off: uint64(offset), Len: uint64(len(dst))}, unix.Cachestat_t{}
 	if _, _, err := unix.RawSyscall6(unix.SYS_CACHESTAT, fd, uintptr(unsafe.Pointer(&part)), uintptr(unsafe.Pointer(&found)), 0, 0, 0); err != 0 {
-		return readOrFetch(fd, dst, offset) // Linux before 6.5 cannot tell. A stall then holds up this thread, but no other.
+		return ReadOrFetch(fd, dst, offset) // Linux before 6.5 cannot tell. A stall then holds up this thread, but no other.
 	}
 	if pages := (offset+int64(len(dst))-1)/pageBytes - offset/pageBytes + 1; int64(found.Cache) < pages {
 		return false
@@ -31,8 +31,8 @@ func readCached(fd uintptr, dst []byte, offset int64) bool {
 	return int(n) == len(dst)
 }
 
-// readOrFetch is readCached, but has the kernel start to fetch what it lacks.
-func readOrFetch(fd uintptr, dst []byte, offset int64) bool {
+// ReadOrFetch is ReadCached, but has the kernel start to fetch what it lacks.
+func ReadOrFetch(fd uintptr, dst []byte, offset int64) bool {
 	into := unix.Iovec{Base: &dst[0]}
 	into.SetLen(len(dst))
 	n, _, _ := unix.Syscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)

@@ -1,0 +1,10 @@
+package disk
+
+// ReadCached always fails, since macOS has no read that is sure not to wait.
+func ReadCached(uintptr, []byte, int64) bool { return false }
+
+// ReadOrFetch always fails too.
+func ReadOrFetch(uintptr, []byte, int64) bool { return false }
+
+// ForgoAccessTimes does nothing.
+func ForgoAccessTimes(uintptr) {}
