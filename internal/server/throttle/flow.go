@@ -14,7 +14,8 @@ const (
 	floodedFor = time.Second / 2
 )
 
-// flow is the rate at which clients write while nothing holds them back: commits are in time, and the usual window has room.
+// flow is the rate at which clients write while neither the window nor a stall holds them back.
+// It is never more than the usual window would carry then.
 type flow struct {
 	bytes, slowest atomic.Int64  // of the present period's writes, and of their commits
 	rate           atomic.Uint64 // a float64, in bytes a second
@@ -28,15 +29,16 @@ func (f *flow) note(bytes int, commit time.Duration) {
 	}
 }
 
-// needs ends a period. It returns twice the bytes that the flow brings during the period's slowest commit, if that was late.
-func (f *flow) needs(period time.Duration, roomy, full bool) int {
+// needs ends a period, at which so many usual windows are under way. It returns twice the
+// bytes that the flow brings during the period's slowest commit, if that was late.
+func (f *flow) needs(period time.Duration, windows float64, full bool) int {
 	bytes, slowest, rate := float64(f.bytes.Swap(0)), time.Duration(f.slowest.Swap(0)), math.Float64frombits(f.rate.Load())
 	step := min(period, 2*lateAfter).Seconds() // A stall says nothing of the clients.
 	switch {
-	case roomy && slowest <= lateAfter:
-		rate += (bytes/period.Seconds() - rate) * min(period.Seconds()/learnIn.Seconds(), 1)
 	case full:
 		rate -= rate * step / floodedFor.Seconds()
+	case slowest <= 2*lateAfter:
+		rate += (bytes/period.Seconds()/max(windows, 1) - rate) * min(period.Seconds()/learnIn.Seconds(), 1)
 	default:
 		rate -= rate * step / keepFor.Seconds()
 	}

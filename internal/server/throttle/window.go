@@ -106,7 +106,7 @@ func (w *Window) adapt(timing view.Timing, now time.Duration) {
 	if late || slowHead {
 		next = min(next, max(size/2, usual))
 	}
-	if needed := w.flow.needs(now-time.Duration(end)+lateAfter, used < usual, used >= size); !slowHead {
+	if needed := w.flow.needs(now-time.Duration(end)+lateAfter, float64(used)/float64(usual), used >= size); !slowHead {
 		next = max(next, min(needed, largest))
 	}
 	if int64(usual) > w.lastUsual.Swap(int64(usual)) && usual > w.usual { // Growing into a new distance by sixteenths would take seconds.
