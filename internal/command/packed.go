@@ -1,7 +1,7 @@
 package command
 
 import (
-	"encoding/binary"
+	"unsafe"
 
 	"github.com/tallow-arcade/picket/internal/model/record"
 )
@@ -33,45 +33,47 @@ func (p parts) appendPacked(out []byte, fields record.Packed, of keyType) []byte
 const (
 	// A string of up to tiny bytes is copied in one move, with whatever follows it.
 	tiny = 16
-	// tinyRoom is what putTiny may overwrite.
-	tinyRoom = 64
+	// For one member, appendTiny reads up to tinyReach bytes, and writes up to tinyRoom.
+	tinyReach = 2 + memberPrefixLen + 2*tiny
+	tinyRoom  = 2 * (len("$16\r\n\r\n") + tiny)
 )
 
-// appendTiny appends members for as long as they are tiny, and out has room. It makes no call, so all stays in registers.
+// appendTiny appends members for as long as they are tiny, and out has room. It checks its bounds once for each member,
+// and makes no call, so all stays in registers. A member's field has a byte for each length, its name, and its value.
 func appendTiny(out []byte, fields record.Packed, of keyType, values bool) ([]byte, record.Packed) {
-	at, room := len(out), out[:cap(out)]
-	for len(fields) > 1 && fields.IsShort() && len(room)-at >= 2*tinyRoom {
-		field, value, rest := fields.CutShort()
-		if keyType(field[0]) != of || len(field) > memberPrefixLen+tiny || len(value) > tiny || cap(value) < tiny {
+	from, to := unsafe.Pointer(unsafe.SliceData(fields)), unsafe.Pointer(unsafe.SliceData(out))
+	read, written := 0, len(out)
+	lastRead, lastWritten := min(len(fields)-1, cap(fields)-tinyReach-1), cap(out)-tinyRoom
+	for read <= lastRead && written <= lastWritten {
+		start := (*[3]byte)(unsafe.Add(from, read))
+		name, value := uint(start[0])-memberPrefixLen, uint(start[1])-1
+		if name > tiny || value > tiny || keyType(start[2]) != of {
 			break
 		}
-		at += putTiny((*[tinyRoom]byte)(room[at:]), field[memberPrefixLen:])
+		text := unsafe.Add(unsafe.Pointer(start), 2+memberPrefixLen)
+		written += putTiny(unsafe.Add(to, written), text, name)
 		if values {
-			at += putTiny((*[tinyRoom]byte)(room[at:]), value)
+			written += putTiny(unsafe.Add(to, written), unsafe.Add(text, name), value)
 		}
-		fields = rest
+		read += 2 + memberPrefixLen + int(name+value)
 	}
-	return room[:at], fields
+	return out[:written], fields[read:]
 }
 
-// tinyHeads has the line that starts a bulk string of each length, and that line's size in the top byte.
-var tinyHeads = func() (heads [tiny + 1]uint64) {
+// tinyHeads has the line that starts a bulk string of each length, and that line's size in the last byte.
+var tinyHeads = func() (heads [tiny + 1][8]byte) {
 	for n := range heads {
-		var head [8]byte
-		head[7] = byte(len(appendNumber(head[:0], '$', int64(n))))
-		heads[n] = binary.LittleEndian.Uint64(head[:])
+		heads[n][7] = byte(len(appendNumber(heads[n][:0], '$', int64(n))))
 	}
 	return heads
 }()
 
-// putTiny writes a bulk string, and returns its size. The string must have a capacity of tiny bytes.
-func putTiny(to *[tinyRoom]byte, s []byte) int {
-	head := tinyHeads[len(s)]
-	at := int(head >> 56 & 7)
-	binary.LittleEndian.PutUint64(to[:], head)
-	text := [tiny]byte(s[:tiny])
-	*(*[tiny]byte)(to[at:]) = text
-	at += len(s)
-	binary.LittleEndian.PutUint16(to[at:], '\r'|'\n'<<8)
-	return at + 2
+// putTiny writes a bulk string of so many bytes, and returns its size.
+func putTiny(to, from unsafe.Pointer, size uint) int {
+	head, text := &tinyHeads[size], *(*[tiny]byte)(from)
+	at := uint(head[7])
+	*(*[8]byte)(to) = *head
+	*(*[tiny]byte)(unsafe.Add(to, at)) = text
+	*(*[2]byte)(unsafe.Add(to, at+size)) = [2]byte{'\r', '\n'}
+	return int(at + size + 2)
 }

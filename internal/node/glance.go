@@ -16,12 +16,16 @@ func (r *replica) ConfirmAt(now chain.Time, ticket chain.Ticket) bool {
 	return r.gate.Confirm(now, ticket)
 }
 
+func (r *replica) Prefetch() {
+	prefetch.Line(r.gate)
+	prefetch.Line(r.disk)
+}
+
 func (r *replica) Aim(spare backend.Glance, key []byte) backend.Glance {
 	g, ok := spare.(*store.Glance)
 	if !ok {
 		g = new(store.Glance)
 	}
-	prefetch.Line(r.gate)
 	r.node.store.Aim(g, r.disk, r.id, key)
 	return g
 }

@@ -440,6 +440,8 @@ type fakeGlance struct {
 	key     []byte
 }
 
+func (r *fakeReplica) Prefetch() {}
+
 func (r *fakeReplica) Aim(spare backend.Glance, key []byte) backend.Glance {
 	g, ok := spare.(*fakeGlance)
 	if !ok {

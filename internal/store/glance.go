@@ -9,7 +9,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/cache"
-	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 )
 
 // Glance is a kv.Reader of one user's key, where that lies in the cache. It copies nothing, and takes no lock of the chain's.
@@ -37,7 +36,6 @@ type Glance struct {
 // It is given the chain's ID so that it need not wait for the chain's own memory.
 func (s *Store) Aim(g *Glance, c *Chain, id view.ChainID, key []byte) {
 	g.chain, g.key = c, key
-	prefetch.Line(c)
 	s.small.Aim(&g.probe, id, key)
 }
 

@@ -64,6 +64,8 @@ type Replica interface {
 	Peek(together ...[]byte) Peek
 	// Holds reports whether the keys are most likely in memory, and asks for that memory.
 	Holds(keys [][]byte) bool
+	// Prefetch asks for the memory of its own that a read will need.
+	Prefetch()
 	// Aim returns a glance at a user's key, and asks for its memory. It uses the spare one again, which may be nil.
 	Aim(spare Glance, key []byte) Glance
 	// History returns the applied entries. Like State, it is for a read that has been admitted.

@@ -92,7 +92,7 @@ func (p *Pipeline) LookAhead(b *Batch) (found bool, err error) {
 	}
 	b.empty()
 	// A connection that only writes is often held up, and gains nothing from a look past its first request.
-	for at := 0; b.count < maxBatch && (b.count != 1 || b.requests[0].replica != nil); {
+	for at := 0; b.count < maxBatch && (b.count != 1 || b.requests[0].own != nil); {
 		words, size := b.input.Peek(at, b.words)
 		if size == 0 {
 			break
@@ -107,41 +107,55 @@ func (p *Pipeline) LookAhead(b *Batch) (found bool, err error) {
 		}
 		p.add(b, words, 0)
 	}
-	for i := range b.count {
-		if r := &b.requests[i]; r.replica != nil {
-			whole, _ := r.lookup.Needs()
-			r.glance.Fetch(whole)
-		}
-	}
-	for i := range b.count {
-		if r := &b.requests[i]; r.replica != nil {
-			if _, field := r.lookup.Needs(); len(field) > 0 {
-				r.glance.FetchField(field)
-			}
-		}
-	}
+	p.fetch(b.requests[:b.count])
 	return true, nil
 }
 
 func (p *Pipeline) add(b *Batch, words [][]byte, size int) {
 	r, client := &b.requests[b.count], uint64(0)
 	b.count++
-	r.words, r.size, r.replica = words, size, nil
+	r.words, r.size, r.own, r.replica = words, size, nil, nil
 	if p.conn.FromNode {
-		if words, client = p.forwarded(words); words == nil {
-			return
+		words, client = p.forwarded(words)
+	}
+	if words != nil && len(words) <= resp.FewWords && r.lookup.Parse(words) {
+		r.own, r.laneKey = words, laneKey(client, r.lookup.Slot())
+	}
+}
+
+// fetch finds the reads' replicas, and asks for their memory. Each loop is short, so that its waits overlap.
+func (p *Pipeline) fetch(requests []request) {
+	m := p.node.Map()
+	if m == nil || len(m.Chains) == 0 {
+		return
+	}
+	for i := range requests {
+		if r := &requests[i]; r.own != nil {
+			r.replica = p.node.Replica(m.ChainOf(r.lookup.Slot()))
 		}
 	}
-	if len(words) > resp.FewWords || !r.lookup.Parse(words) {
-		return
+	for i := range requests {
+		if r := &requests[i]; r.replica != nil {
+			r.replica.Prefetch()
+		}
 	}
-	id, mapped := p.node.ChainOf(r.lookup.Slot())
-	if !mapped {
-		return
+	for i := range requests {
+		if r := &requests[i]; r.replica != nil {
+			r.glance = r.replica.Aim(r.glance, r.lookup.Keys()[0])
+		}
 	}
-	if r.replica = p.node.Replica(id); r.replica != nil {
-		r.own, r.laneKey = words, laneKey(client, r.lookup.Slot())
-		r.glance = r.replica.Aim(r.glance, r.lookup.Keys()[0])
+	for i := range requests {
+		if r := &requests[i]; r.replica != nil {
+			whole, _ := r.lookup.Needs()
+			r.glance.Fetch(whole)
+		}
+	}
+	for i := range requests {
+		if r := &requests[i]; r.replica != nil {
+			if _, field := r.lookup.Needs(); len(field) > 0 {
+				r.glance.FetchField(field)
+			}
+		}
 	}
 }
 
