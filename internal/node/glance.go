@@ -1,6 +1,9 @@
 package node
 
 import (
+	"unsafe"
+
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/store"
@@ -16,16 +19,19 @@ func (r *replica) ConfirmAt(now chain.Time, ticket chain.Ticket) bool {
 	return r.gate.Confirm(now, ticket)
 }
 
-func (r *replica) Prefetch() {
-	prefetch.Line(r.gate)
-	prefetch.Line(r.disk)
+func (r *replica) Attach(g backend.Glance) {
+	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(r.gate)), gateBytes))
+	g.(*store.Glance).Attach(r.disk)
 }
 
-func (r *replica) Aim(spare backend.Glance, key []byte) backend.Glance {
+// gateBytes of a gate admit and confirm a read of a chain that has no dirty key.
+const gateBytes = 48
+
+func (n *node) Aim(spare backend.Glance, id view.ChainID, key []byte) backend.Glance {
 	g, ok := spare.(*store.Glance)
 	if !ok {
 		g = new(store.Glance)
 	}
-	r.node.store.Aim(g, r.disk, r.id, key)
+	n.store.Aim(g, id, key)
 	return g
 }

@@ -41,13 +41,7 @@ func TestAQueuedReadKeepsItsWordsWhileTheInputMovesOn(t *testing.T) {
 // blind is a replica at which no glance opens, so every read takes the general path.
 type blind struct{ backend.Replica }
 
-type closedGlance struct{ backend.Glance }
-
-func (closedGlance) Open() bool { return false }
-
-func (b blind) Aim(_ backend.Glance, key []byte) backend.Glance {
-	return closedGlance{b.Replica.Aim(nil, key)}
-}
+func (blind) Attach(backend.Glance) {}
 
 func TestAPipelineGetsTheSameRepliesOnTheShortPathAsOnTheGeneralOne(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))

@@ -440,14 +440,14 @@ type fakeGlance struct {
 	key     []byte
 }
 
-func (r *fakeReplica) Prefetch() {}
+func (r *fakeReplica) Attach(g backend.Glance) { g.(*fakeGlance).replica = r }
 
-func (r *fakeReplica) Aim(spare backend.Glance, key []byte) backend.Glance {
+func (n *fakeNode) Aim(spare backend.Glance, _ view.ChainID, key []byte) backend.Glance {
 	g, ok := spare.(*fakeGlance)
 	if !ok {
 		g = new(fakeGlance)
 	}
-	g.replica, g.key = r, key
+	g.replica, g.key = nil, key
 	return g
 }
 
@@ -474,6 +474,9 @@ func (g *fakeGlance) Packed(key, from []byte) (record.Packed, bool) {
 }
 
 func (g *fakeGlance) Open() bool {
+	if g.replica == nil {
+		return false
+	}
 	g.Peek = g.replica.Peek()
 	return true
 }

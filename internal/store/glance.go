@@ -9,6 +9,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/cache"
+	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 )
 
 // Glance is a kv.Reader of one user's key, where that lies in the cache. It copies nothing, and takes no lock of the chain's.
@@ -32,11 +33,16 @@ type Glance struct {
 	skip   int
 }
 
-// Aim points a glance at a key, which it keeps, and asks for the first of the memory that Open will read.
-// It is given the chain's ID so that it need not wait for the chain's own memory.
-func (s *Store) Aim(g *Glance, c *Chain, id view.ChainID, key []byte) {
-	g.chain, g.key = c, key
+// Aim points a glance at a chain's key, which it keeps, and asks for the first of the memory that Open will read.
+func (s *Store) Aim(g *Glance, id view.ChainID, key []byte) {
+	g.chain, g.key = nil, key
 	s.small.Aim(&g.probe, id, key)
+}
+
+// Attach gives the glance that chain, which Open needs.
+func (g *Glance) Attach(c *Chain) {
+	g.chain = c
+	prefetch.Line(c)
 }
 
 // Fetch asks for the key's record, or else only for what tells its type and finds its fields.
@@ -53,6 +59,9 @@ func (g *Glance) FetchField(field []byte) { g.probe.FetchNear(field) }
 
 // Open reports whether the cache has the whole key. If so, Close must follow soon, since writes wait for it.
 func (g *Glance) Open() bool {
+	if g.chain.id != g.probe.Chain() {
+		return false
+	}
 	complete := g.chain.complete.Load()
 	g.spare = g.spare[:0]
 	result := g.probe.View(&g.item, &g.spare)
@@ -119,6 +128,9 @@ func (g *Glance) stored(key, field []byte) ([]byte, bool) {
 
 func (g *Glance) find(field []byte) ([]byte, bool) {
 	const longWalk = 2 << 10
+	if len(field) == 0 {
+		return g.item.Own()
+	}
 	fields, sound := g.item.Near(field)
 	if sound && len(fields) > longWalk {
 		if g.walks++; g.walks >= fewLookups {

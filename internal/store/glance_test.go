@@ -54,7 +54,8 @@ func TestAGlanceAnswersAsAReadingDoesOrSaysThatItCannot(t *testing.T) {
 			state.Close()
 
 			var g Glance
-			s.Aim(&g, c, 1, request.OnlyKey())
+			s.Aim(&g, 1, request.OnlyKey())
+			g.Attach(c)
 			if g.Fetch(true); !g.Open() {
 				t.Fatalf("values of %d bytes: the key of %s is not at hand", size, line)
 			}
@@ -71,7 +72,8 @@ func TestAGlanceShowsNeitherPartOfAnEntryNorAColdKeyAsAbsent(t *testing.T) {
 	c := s.Chain(1)
 	opens := func() bool {
 		var g Glance
-		s.Aim(&g, c, 1, []byte("dkey"))
+		s.Aim(&g, 1, []byte("dkey"))
+		g.Attach(c)
 		return g.Open() && g.Close()
 	}
 	if opens() {

@@ -135,17 +135,20 @@ func TestALookupAnswersAsARequestDoesOrDeclines(t *testing.T) {
 				} else if !isRow {
 					continue
 				}
-				want := request.Read(model, clock, protocol, []byte("before"))
-				s.Aim(&g, s.Chain(1), 1, lookup.Keys()[0])
-				if !g.Open() {
+				want := request.Read(model, clock, protocol, []byte("+OK\r\n"))
+				s.Aim(&g, 1, lookup.Keys()[0])
+				g.Attach(s.Chain(1))
+				whole, field := lookup.Needs()
+				g.Fetch(whole)
+				if g.FetchField(field); !g.Open() {
 					continue
 				}
-				got, ok := lookup.Answer(words, &g, clock, protocol, most, append(make([]byte, 0, d.IntN(300)), "before"...))
+				got, ok := lookup.Answer(words, &g, clock, protocol, most, append(make([]byte, 0, d.IntN(300)), "+OK\r\n"...))
 				copies := g.copyTo != nil
 				if !g.Close() || !ok {
 					continue
 				}
-				if !bytes.Equal(got, want) || len(got) > len("before")+most {
+				if !bytes.Equal(got, want) || len(got) > len("+OK\r\n")+most {
 					t.Fatalf("%.200q at %d gave %.200q (%d bytes), and a request %.200q", words, clock, got, len(got), want)
 				}
 				answered[lookup.Name()]++

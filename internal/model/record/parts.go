@@ -62,12 +62,18 @@ func (p Packed) firstName(size *int) (name []byte, ok bool) {
 // From returns the fields whose names are at least this one.
 func (p Packed) From(name []byte) Packed { return skipBelow(p, name) }
 
+// Unnamed returns the value of the field whose name is empty, which comes first.
+func (p Packed) Unnamed() (value []byte, found bool) {
+	if len(p) == 0 || p[0] != 0 {
+		return nil, false
+	}
+	_, start, end, _ := split(p)
+	return p[start:end:end], true
+}
+
 // Value returns that of a field.
 func (p Packed) Value(name []byte) ([]byte, bool) {
-	if len(name) > 0 {
-		p = skipBelow(p, name)
-	}
-	if len(p) > 0 {
+	if p = skipBelow(p, name); len(p) > 0 {
 		if first, start, end, _ := split(p); bytes.Equal(p[first:start], name) {
 			return p[start:end:end], true
 		}

@@ -36,6 +36,9 @@ type Backend interface {
 	// Replica returns this node's replica of the chain, or nil. It takes no lock.
 	// The replica need not be a member.
 	Replica(view.ChainID) Replica
+	// Aim returns a glance at a user's key, and asks for its memory. It uses the spare one again, which may be nil.
+	// The glance cannot be opened until the chain's replica has attached it.
+	Aim(spare Glance, id view.ChainID, key []byte) Glance
 	// Now reads the clock that the replicas go by.
 	Now() chain.Time
 	// NoEarlierThanNow is a quicker reading of it, for ConfirmAt.
@@ -64,10 +67,8 @@ type Replica interface {
 	Peek(together ...[]byte) Peek
 	// Holds reports whether the keys are most likely in memory, and asks for that memory.
 	Holds(keys [][]byte) bool
-	// Prefetch asks for the memory of its own that a read will need.
-	Prefetch()
-	// Aim returns a glance at a user's key, and asks for its memory. It uses the spare one again, which may be nil.
-	Aim(spare Glance, key []byte) Glance
+	// Attach gives its state to a glance that has been aimed at its chain, and asks for the memory that Admit will read.
+	Attach(Glance)
 	// History returns the applied entries. Like State, it is for a read that has been admitted.
 	History() kv.History
 	// Confirm checks the lease after a read (R1). It takes no lock.

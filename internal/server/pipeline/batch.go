@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/command/acl"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
@@ -17,7 +18,7 @@ import (
 // of a batch take each step together:
 //
 //  1. Each asks for its key's place in the cache's table, and for its gate.
-//  2. Each asks for its item.
+//  2. A few reads before its turn, each asks for its item, and then for the part that has its field.
 //  3. Each common read is admitted, and answered from where its item lies, straight into the output.
 //  4. One reading of the clock confirms them all (R1).
 //
@@ -27,8 +28,10 @@ import (
 type Batch struct {
 	input       *resp.RequestReader
 	next, count int
-	words       [][]byte
-	requests    [maxBatch]request
+	// Memory has been asked for on behalf of so many requests.
+	itemsAsked, fieldsAsked int
+	words                   [][]byte
+	requests                [maxBatch]request
 }
 
 // request is one of a Batch.
@@ -39,6 +42,7 @@ type request struct {
 	// The rest is for a read.
 	replica backend.Replica // nil if the batch cannot answer it
 	own     [][]byte        // its words, without those that another node puts first
+	chain   view.ChainID
 	laneKey uint64
 	lookup  command.Lookup
 	glance  backend.Glance
@@ -73,7 +77,7 @@ func (b *Batch) Close() {
 func (b *Batch) empty() {
 	clear(b.words)
 	b.requests[0].words, b.requests[0].own = nil, nil // They may be the reader's own list.
-	b.next, b.count, b.words = 0, 0, b.words[:0]
+	b.next, b.count, b.itemsAsked, b.fieldsAsked, b.words = 0, 0, 0, 0, b.words[:0]
 }
 
 // Take consumes the next request, and returns its words. They are valid until the next LookAhead.
@@ -91,13 +95,14 @@ func (p *Pipeline) LookAhead(b *Batch) (found bool, err error) {
 		return true, nil
 	}
 	b.empty()
+	m := p.node.Map()
 	// A connection that only writes is often held up, and gains nothing from a look past its first request.
 	for at := 0; b.count < maxBatch && (b.count != 1 || b.requests[0].own != nil); {
 		words, size := b.input.Peek(at, b.words)
 		if size == 0 {
 			break
 		}
-		p.add(b, words[len(b.words):len(words):len(words)], size)
+		p.add(b, m, words[len(b.words):len(words):len(words)], size)
 		b.words, at = words, at+size
 	}
 	if b.count == 0 {
@@ -105,53 +110,52 @@ func (p *Pipeline) LookAhead(b *Batch) (found bool, err error) {
 		if words == nil {
 			return false, err
 		}
-		p.add(b, words, 0)
+		p.add(b, m, words, 0)
 	}
-	p.fetch(b.requests[:b.count])
+	p.findReplicas(b.requests[:b.count])
 	return true, nil
 }
 
-func (p *Pipeline) add(b *Batch, words [][]byte, size int) {
+// add parses a request as far as the key that it reads, if any, and asks for that key's place in the cache.
+func (p *Pipeline) add(b *Batch, m *view.Map, words [][]byte, size int) {
 	r, client := &b.requests[b.count], uint64(0)
 	b.count++
 	r.words, r.size, r.own, r.replica = words, size, nil, nil
 	if p.conn.FromNode {
 		words, client = p.forwarded(words)
 	}
-	if words != nil && len(words) <= resp.FewWords && r.lookup.Parse(words) {
-		r.own, r.laneKey = words, laneKey(client, r.lookup.Slot())
+	if words != nil && len(words) <= resp.FewWords && m != nil && len(m.Chains) > 0 && r.lookup.Parse(words) {
+		r.own, r.chain, r.laneKey = words, m.ChainOf(r.lookup.Slot()), laneKey(client, r.lookup.Slot())
+		r.glance = p.node.Aim(r.glance, r.chain, r.lookup.Keys()[0])
 	}
 }
 
-// fetch finds the reads' replicas, and asks for their memory. Each loop is short, so that its waits overlap.
-func (p *Pipeline) fetch(requests []request) {
-	m := p.node.Map()
-	if m == nil || len(m.Chains) == 0 {
-		return
-	}
+// findReplicas has two short loops, so that the waits of each overlap.
+func (p *Pipeline) findReplicas(requests []request) {
 	for i := range requests {
 		if r := &requests[i]; r.own != nil {
-			r.replica = p.node.Replica(m.ChainOf(r.lookup.Slot()))
+			r.replica = p.node.Replica(r.chain)
 		}
 	}
 	for i := range requests {
 		if r := &requests[i]; r.replica != nil {
-			r.replica.Prefetch()
+			r.replica.Attach(r.glance)
 		}
 	}
-	for i := range requests {
-		if r := &requests[i]; r.replica != nil {
-			r.glance = r.replica.Aim(r.glance, r.lookup.Keys()[0])
-		}
-	}
-	for i := range requests {
-		if r := &requests[i]; r.replica != nil {
+}
+
+// fetchFor asks for the items of the reads that come soon after one. Asking for all at once would stall the processor,
+// which can have only a dozen misses open, and would leave the memory idle while the reads run.
+func (b *Batch) fetchFor(present int) {
+	const itemsAhead, fieldsAhead = 6, 3
+	for ; b.itemsAsked < min(present+itemsAhead, b.count); b.itemsAsked++ {
+		if r := &b.requests[b.itemsAsked]; r.replica != nil {
 			whole, _ := r.lookup.Needs()
 			r.glance.Fetch(whole)
 		}
 	}
-	for i := range requests {
-		if r := &requests[i]; r.replica != nil {
+	for ; b.fieldsAsked < min(present+fieldsAhead, b.count); b.fieldsAsked++ {
+		if r := &b.requests[b.fieldsAsked]; r.replica != nil {
 			if _, field := r.lookup.Needs(); len(field) > 0 {
 				r.glance.FetchField(field)
 			}
@@ -186,6 +190,7 @@ func (p *Pipeline) AnswerReads(b *Batch, terms Terms) int {
 	out := p.destination()
 	start, count := out.Len(), 0
 	for ; count < len(reads) && out.Len()-start < maxUnconfirmed; count++ {
+		b.fetchFor(b.next + count)
 		r := &reads[count]
 		reply, ok := p.answer(r, &terms, p.number+uint64(count), out.AvailableBuffer())
 		if !ok {

@@ -46,7 +46,7 @@ func (p *Pipeline) answerAtOnce(c *call) (ok bool) {
 	if c.ticket, ok = p.admitAtOnce(c.replica, c.Keys(), c.Slot()); !ok {
 		return false
 	}
-	reply := c.readMemory(p.Buffer())
+	reply := c.readMemory(c.chain, p.Buffer())
 	if c.step != unconfirmed || !c.replica.Confirm(c.ticket) {
 		return false
 	}
@@ -63,12 +63,13 @@ type workplace struct {
 
 var workplaces = sync.Pool{New: func() any { return new(workplace) }}
 
-// readMemory appends an admitted read's reply, and sets its next step.
-func (c *call) readMemory(out []byte) []byte {
+// readMemory appends an admitted read's reply, and sets its next step. Its replica is that of the given chain.
+func (c *call) readMemory(id view.ChainID, out []byte) []byte {
 	w := workplaces.Get().(*workplace)
 	defer workplaces.Put(w)
 	if key := c.request.OnlyKey(); key != nil {
-		w.glance = c.replica.Aim(w.glance, key)
+		w.glance = c.pipeline.node.Aim(w.glance, id, key)
+		c.replica.Attach(w.glance)
 		if w.glance.Open() {
 			c.outgrown = false
 			reply := c.request.ReadIn(&w.scratch, w.glance, c.replica, c.protocol, out)
@@ -169,7 +170,7 @@ func (p *Pipeline) runRead(c *call) bool {
 		if c.number < c.lane.sentBefore {
 			c.request.SentBy(c.lane.sentBy)
 		}
-		c.reply = c.readMemory(c.reply[:0])
+		c.reply = c.readMemory(c.lane.chain, c.reply[:0])
 		c.confirm()
 	case readLarge:
 		if p.paused[c.number] != nil || c.open != nil && !p.keepOpen(c) {

@@ -9,7 +9,6 @@
 package cache
 
 import (
-	"hash/maphash"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -31,7 +30,6 @@ const (
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	seed   maphash.Seed
 	arena  *arena
 	shards []shard // a power of two of them
 	// tables has each shard's list of its table's pages, by which a slot can be asked for with no lock.
@@ -48,7 +46,7 @@ func New(bytes int64) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cache{seed: maphash.MakeSeed(), arena: arena, shards: make([]shard, count)}
+	c := &Cache{arena: arena, shards: make([]shard, count)}
 	for i := range c.shards {
 		c.shards[i].pool = pool{arena: arena, left: pagesEach}
 		c.shards[i].published = &c.tables[i]
@@ -78,7 +76,7 @@ func (c *Cache) locate(chain view.ChainID, key []byte) (*shard, name) {
 
 func (c *Cache) hash(chain view.ChainID, key []byte) (shard int, _ name) {
 	const golden = 0x9e3779b97f4a7c15 // spreads the chain over all bits
-	hash := maphash.Bytes(c.seed, key) + uint64(chain)*golden
+	hash := hashOf(key) + uint64(chain)*golden
 	return int(hash) & (len(c.shards) - 1), name{chain, key, uint32(hash >> 32)}
 }
 

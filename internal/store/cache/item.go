@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"hash/maphash"
 	"sync/atomic"
 	"unsafe"
 
@@ -30,12 +29,19 @@ const (
 	minPartBytes, usualParts = 192, 32
 )
 
-var checksumSeed = maphash.MakeSeed()
+// memhash is the hash of Go's maps. Package maphash reaches it only through layers that cost more than it does.
+//
+//go:linkname memhash runtime.memhash
+//go:noescape
+func memhash(start unsafe.Pointer, seed, bytes uintptr) uintptr
 
-// checksum uses the hash of Go's maps, which takes a short run of bytes several times as fast as a CRC does.
-func checksum(b []byte) uint32 {
-	return uint32(maphash.Comparable(checksumSeed, unsafe.String(unsafe.SliceData(b), len(b))))
+// hashOf differs from one process to the next, so nobody can choose keys that collide.
+func hashOf(b []byte) uint64 {
+	return uint64(memhash(unsafe.Pointer(unsafe.SliceData(b)), 0, uintptr(len(b))))
 }
+
+// checksum takes a short run of bytes several times as fast as a CRC does.
+func checksum(b []byte) uint32 { return uint32(hashOf(b)) }
 
 // appendIndex appends the index of a value, which is empty unless that is a long, whole record.
 func appendIndex(index, value []byte) []byte {
@@ -105,7 +111,7 @@ func (it *Item) start(part int) int {
 
 // partOf returns the part that has a field, if any has. It counts with no branch that depends on the field.
 func (it *Item) partOf(field []byte) (part int) {
-	if len(field) == 0 {
+	if len(it.index) == 0 {
 		return 0
 	}
 	prefix := uint64(record.PrefixOf(field))
@@ -148,8 +154,11 @@ func (it *Item) Whole() (value []byte, ok bool) {
 	return it.value[:len(it.value):len(it.value)], it.checkFrom(1)
 }
 
-// IsRecord reports whether the value is a whole record. Only then may Near and From be called.
+// IsRecord reports whether the value is a whole record. Only then may Own, Near and From be called.
 func (it *Item) IsRecord() bool { return record.Record(it.value).IsWhole() }
+
+// Own returns the value of the field that has no name.
+func (it *Item) Own() (value []byte, found bool) { return record.Packed(it.value[1:]).Unnamed() }
 
 // Near returns a run of fields that has this one, if the record has it, unless they are damaged.
 func (it *Item) Near(field []byte) (fields record.Packed, ok bool) {

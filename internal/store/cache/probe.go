@@ -19,6 +19,7 @@ type Probe struct {
 	name
 	arena *arena
 	slots []slot // from its home to the end of that page of the table
+	slot  *slot  // that most likely is its own
 	item  []byte // as far as its first page goes
 }
 
@@ -32,8 +33,8 @@ const (
 // Aim hashes the key, which it keeps, and asks for its slot.
 func (c *Cache) Aim(p *Probe, chain view.ChainID, key []byte) {
 	shard, name := c.hash(chain, key)
-	p.shard, p.name, p.arena, p.slots, p.item = &c.shards[shard], name, c.arena, nil, nil
-	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(p.shard)), unsafe.Offsetof(p.shard.admitted)))
+	p.shard, p.name, p.arena, p.slots, p.slot, p.item = &c.shards[shard], name, c.arena, nil, nil, nil
+	prefetch.Line(p.shard)
 	if t := c.tables[shard].Load(); t != nil {
 		at := int(uint64(p.hash)*uint64(len(*t)*c.arena.pageSize.bytes()/slotBytes)>>32) * slotBytes
 		bytes := c.arena.at(*t, at)
@@ -42,14 +43,17 @@ func (c *Cache) Aim(p *Probe, chain view.ChainID, key []byte) {
 	}
 }
 
-// guess sets the item that the key most likely has, if any, and returns that item's size.
+// Chain returns the one that it is aimed at.
+func (p *Probe) Chain() view.ChainID { return p.chain }
+
+// guess sets the slot and the item that the key most likely has, if any, and returns that item's size.
 func (p *Probe) guess() (size int) {
 	for i := range p.slots {
 		s := &p.slots[i]
 		if class := s.class(); class == 0 {
 			break
 		} else if atomic.LoadUint32(&s.hash) == p.hash {
-			size = sizeOf(class)
+			p.slot, size = s, sizeOf(class)
 			_, start := p.arena.pageSize.split(int(atomic.LoadUint32(&s.index)) * size)
 			p.item = p.arena.from(page(atomic.LoadUint32((*uint32)(&s.page))), start)
 			p.item = p.item[:min(size, len(p.item))]
@@ -99,7 +103,7 @@ func (p *Probe) View(it *Item, spare *[]byte) Result {
 	s := p.shard
 	s.mu.RLock()
 	switch {
-	case s.find(it, spare, p.name) >= 0:
+	case p.slot != nil && !p.slot.free() && p.slot.hash == p.hash && s.open(it, spare, p.slot, &p.name), s.find(it, spare, p.name) >= 0:
 		s.noteUse(it.slot)
 		return Found
 	case s.evictions > 0 || s.spoiled.Load():

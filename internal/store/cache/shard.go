@@ -14,11 +14,11 @@ import (
 // shard is a hash table with linear probing, whose slots point to items.
 type shard struct {
 	mu    briefLock
+	now   use // the present tick
 	pool  pool
 	table array
 	slots int
 	keys  int
-	now   use // the present tick
 
 	admitted, tickBytes int // A tick ends once so many bytes have come in.
 
@@ -102,25 +102,32 @@ func (s *shard) inFirstPage(slot *slot) []byte {
 // find returns the key's slot or -1, and sets its item. It appends to spare an item that straddles pages.
 func (s *shard) find(it *Item, spare *[]byte, n name) (at int) {
 	for at := s.home(n.hash); s.slots > 0; at = s.after(at) {
-		slot := s.slot(at)
-		if slot.free() {
+		if slot := s.slot(at); slot.free() {
 			break
-		} else if slot.hash != n.hash || slot.chain() != n.chain {
-			continue
-		}
-		item, size := s.inFirstPage(slot), sizeOf(slot.class())
-		if len(item) < size {
-			*spare = s.pool.read(*spare, s.classes[slot.class()].items, int(slot.index)*size, size)
-			item = (*spare)[len(*spare)-size:]
-		}
-		if key, ok := it.parse(item[:size:size]); !ok || it.headSum() != le.Uint32(item) {
-			s.spoiled.Store(true)
-		} else if bytes.Equal(key, n.key) {
-			it.shard, it.slot = s, slot
+		} else if slot.hash == n.hash && s.open(it, spare, slot, &n) {
 			return at
 		}
 	}
 	return -1
+}
+
+// open sets the item of a slot that is in use, and reports whether that is the key's, with a sound head.
+func (s *shard) open(it *Item, spare *[]byte, slot *slot, n *name) bool {
+	if slot.chain() != n.chain {
+		return false
+	}
+	item, size := s.inFirstPage(slot), sizeOf(slot.class())
+	if len(item) < size {
+		*spare = s.pool.read(*spare, s.classes[slot.class()].items, int(slot.index)*size, size)
+		item = (*spare)[len(*spare)-size:]
+	}
+	key, ok := it.parse(item[:size:size])
+	if !ok || it.headSum() != le.Uint32(item) {
+		s.spoiled.Store(true)
+		return false
+	}
+	it.shard, it.slot = s, slot
+	return bytes.Equal(key, n.key)
 }
 
 // locate is find for a caller that has the lock to itself, and no use for the value.
