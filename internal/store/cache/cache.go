@@ -11,7 +11,6 @@ package cache
 import (
 	"math/bits"
 	"slices"
-	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -33,7 +32,7 @@ type Cache struct {
 	arena  *arena
 	shards []shard // a power of two of them
 	// tables has each shard's list of its table's pages, by which a slot can be asked for with no lock.
-	tables [maxShards]atomic.Pointer[array]
+	tables [maxShards]sharedTable
 }
 
 // New reserves the memory. The system supplies it as it is first used.

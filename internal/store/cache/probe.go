@@ -30,14 +30,31 @@ const (
 	usualHeadBytes = 192
 )
 
+// sharedTable is the list of a table's pages, for readers with no lock. A table only grows, and the pages
+// that it has never change. So a count holds for the list that was stored before it, and for all later ones.
+type sharedTable struct {
+	first atomic.Pointer[page]
+	count atomic.Int32
+}
+
+func (t *sharedTable) store(pages array) {
+	t.first.Store(&pages[0])
+	t.count.Store(int32(len(pages)))
+}
+
+func (t *sharedTable) load() array {
+	count := t.count.Load()
+	return unsafe.Slice(t.first.Load(), count)
+}
+
 // Aim hashes the key, which it keeps, and asks for its slot.
 func (c *Cache) Aim(p *Probe, chain view.ChainID, key []byte) {
 	shard, name := c.hash(chain, key)
 	p.shard, p.name, p.arena, p.slots, p.slot, p.item = &c.shards[shard], name, c.arena, nil, nil, nil
 	prefetch.Line(p.shard)
-	if t := c.tables[shard].Load(); t != nil {
-		at := int(uint64(p.hash)*uint64(len(*t)*c.arena.pageSize.bytes()/slotBytes)>>32) * slotBytes
-		bytes := c.arena.at(*t, at)
+	if t := c.tables[shard].load(); len(t) > 0 {
+		at := int(uint64(p.hash)*uint64(len(t)*c.arena.pageSize.bytes()/slotBytes)>>32) * slotBytes
+		bytes := c.arena.at(t, at)
 		p.slots = unsafe.Slice((*slot)(unsafe.Pointer(&bytes[0])), len(bytes)/slotBytes)
 		prefetch.Bytes(bytes[:min(len(bytes), 3*slotBytes)]) // A probe nearly always ends in these.
 	}

@@ -26,7 +26,7 @@ type shard struct {
 	spoiled        atomic.Bool // an item has failed its checksum, and is as good as evicted
 	classes        [classCount]class
 	scratch, index []byte
-	published      *atomic.Pointer[array] // see Cache.tables
+	published      *sharedTable // see Cache.tables
 }
 
 // name is a key that is being looked for.
@@ -229,7 +229,7 @@ func (s *shard) growTable() bool {
 		clear(s.pool.arena.at(s.table, page*pageBytes))
 	}
 	s.spread(oldSlots)
-	s.published.Store(new(s.table)) // The table only grows, so the pages that this lists never change.
+	s.published.store(s.table)
 	return true
 }
 
