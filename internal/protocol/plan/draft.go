@@ -36,7 +36,8 @@ type member struct {
 	// word is its node's latest on this chain, about any view.
 	word *testimony
 	// gone says that this incarnation has certainly ended.
-	gone bool
+	gone   bool
+	exited bool // see noteExits
 }
 
 // group is a set of members, a bit for each place in the view.
@@ -57,6 +58,7 @@ func (p *planner) read(stored *Chain) *draft {
 	c.History = nil
 	c.readMembers(room)
 	c.noteOpened()
+	c.noteExits()
 	c.heldBackBy = c.mayKnowMore()
 	if len(c.members) == 1 {
 		c.members[0].node.soleMember = true
