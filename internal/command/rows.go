@@ -117,11 +117,13 @@ func (r *row) runAll(x *execution, c call, p Protocol, out []byte) []byte {
 	return members.appendAll(r.list(out, p, members.count()), r.parts)
 }
 
-// Rights are the rows that a user may run, on the keys that it may use.
+// Rights are the rows that a user may run, on the keys that it may use. Whoever may send requests at all has some.
 type Rights uint64
 
+const anyRights Rights = 1
+
 func init() {
-	bit := Rights(1)
+	bit := anyRights << 1
 	for _, s := range specs {
 		if s.row != nil {
 			s.row.bit, bit = bit, bit<<1
@@ -130,7 +132,8 @@ func init() {
 }
 
 // RightsOf works them out, which is too slow to do for each request.
-func RightsOf(user *acl.User) (rights Rights) {
+func RightsOf(user *acl.User) Rights {
+	rights := anyRights
 	for i := range specs {
 		if s := &specs[i]; s.row != nil && user.Permit("", s.name) == nil {
 			rights |= s.row.bit

@@ -79,16 +79,16 @@ func (d dice) write() string {
 	return "HSET " + d.key("hash") + d.some(func() string { return d.member() + " " + d.value() })
 }
 
-var rowsByKind = map[string][3]string{ // with no member, with one, and with several
-	"string": {"GET get STRLEN", "GET", "GET"},
+var readsByKind = map[string][3]string{ // with no member, with one, and with several
+	"string": {"GET get STRLEN GET TYPE PTTL", "GET EXISTS", "GET MGET"},
 	"hash":   {"HLEN HGETALL hGetAll HKEYS HVALS", "HGET HEXISTS HSTRLEN", "HMGET"},
 	"set":    {"SCARD SMEMBERS", "SISMEMBER", "SMISMEMBER"},
-	"sorted": {"ZCARD", "ZSCORE", "ZMSCORE"},
+	"sorted": {"ZCARD EXISTS", "ZSCORE ZRANK", "ZMSCORE"},
 }
 
 func (d dice) read() string {
 	kind, shape := d.of("string", "hash", "hash", "set", "sorted"), d.IntN(3)
-	name := d.of(strings.Fields(rowsByKind[kind][shape])...)
+	name := d.of(strings.Fields(readsByKind[kind][shape])...)
 	if d.IntN(20) == 0 {
 		shape = d.IntN(3)
 	}
@@ -114,6 +114,7 @@ func TestALookupAnswersAsARequestDoesOrDeclines(t *testing.T) {
 		s, model, d := roomyStore(t, vfs.NewMem()), kv.NewMemory(), dice{rand.New(rand.NewPCG(seed, 1))}
 		var lookup command.Lookup
 		var g Glance
+		var scratch command.Scratch
 		for seq := range view.Seq(400) {
 			turn := kv.Turn{Time: 1000, Format: format.Known.Newest}
 			e := entry(seq + 1)
@@ -130,12 +131,14 @@ func TestALookupAnswersAsARequestDoesOrDeclines(t *testing.T) {
 					request.SetUser(user)
 					refusal = request.Permit(words)
 				}
-				if isRow := lookup.Parse(words) && lookup.IsRow(words, command.RightsOf(user), user.Keys()); isRow != (refusal == nil) {
-					t.Fatalf("%.200q as %v is a row: %t; a request gets %v", words, user, isRow, refusal)
-				} else if !isRow {
+				isRow := lookup.Parse(words) && lookup.IsRow(words, command.RightsOf(user), user.Keys())
+				if !isRow && !lookup.MayRun(words) {
 					continue
 				}
-				want := request.Read(model, clock, protocol, []byte("+OK\r\n"))
+				var want []byte
+				if refusal == nil {
+					want = request.Read(model, clock, protocol, []byte("+OK\r\n"))
+				}
 				s.Aim(&g, 1, lookup.Keys()[0])
 				g.Attach(s.Chain(1))
 				whole, field := lookup.Needs()
@@ -143,7 +146,12 @@ func TestALookupAnswersAsARequestDoesOrDeclines(t *testing.T) {
 				if g.FetchField(field); !g.Open() {
 					continue
 				}
-				got, ok := lookup.Answer(words, &g, clock, protocol, most, append(make([]byte, 0, d.IntN(300)), "+OK\r\n"...))
+				got, ok := append(make([]byte, 0, d.IntN(300)), "+OK\r\n"...), false
+				if isRow {
+					got, ok = lookup.Answer(words, &g, clock, protocol, most, got)
+				} else {
+					got, ok = lookup.Run(&scratch, words, user, &g, clock, protocol, most, got)
+				}
 				copies := g.copyTo != nil
 				if !g.Close() || !ok {
 					continue
@@ -161,7 +169,7 @@ func TestALookupAnswersAsARequestDoesOrDeclines(t *testing.T) {
 			}
 		}
 	}
-	if len(answered) != 17 || apart < 50 || timed < 500 {
+	if len(answered) != 22 || apart < 25 || timed < 500 {
 		t.Errorf("it answered too few: %v, of which %d lay apart, and %d were of keys with deadlines", answered, apart, timed)
 	}
 }

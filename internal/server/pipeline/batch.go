@@ -19,7 +19,7 @@ import (
 //
 //  1. Each asks for its key's place in the cache's table, and for its gate.
 //  2. A few reads before its turn, each asks for its item, and then for the part that has its field.
-//  3. Each common read is admitted, and answered from where its item lies, straight into the output.
+//  3. Each read of one key is admitted, and answered from where its item lies, straight into the output.
 //  4. One reading of the clock confirms them all (R1).
 //
 // Any other request, and a read that is dirty or unusual, is handed to the connection in its turn, and the batch goes on
@@ -32,6 +32,7 @@ type Batch struct {
 	itemsAsked, fieldsAsked int
 	words                   [][]byte
 	requests                [maxBatch]request
+	scratch                 command.Scratch
 }
 
 // request is one of a Batch.
@@ -178,13 +179,13 @@ func (p *Pipeline) forwarded(words [][]byte) (own [][]byte, client uint64) {
 type Terms struct {
 	Protocol command.Protocol
 	Rights   command.Rights // none, if its reads must take the general path
-	Keys     *acl.Keys
+	User     *acl.User
 }
 
 // AnswerReads answers and consumes as many of the batch's next requests as it can, and returns their number.
 func (p *Pipeline) AnswerReads(b *Batch, terms Terms) int {
 	reads := b.requests[b.next:b.count]
-	if reads[0].replica == nil {
+	if reads[0].replica == nil || terms.Rights == 0 {
 		return 0
 	}
 	out := p.destination()
@@ -192,7 +193,7 @@ func (p *Pipeline) AnswerReads(b *Batch, terms Terms) int {
 	for ; count < len(reads) && out.Len()-start < maxUnconfirmed; count++ {
 		b.fetchFor(b.next + count)
 		r := &reads[count]
-		reply, ok := p.answer(r, &terms, p.number+uint64(count), out.AvailableBuffer())
+		reply, ok := p.answer(b, r, &terms, p.number+uint64(count), out.AvailableBuffer())
 		if !ok {
 			r.replica = nil
 			break
@@ -224,14 +225,18 @@ func (p *Pipeline) AnswerReads(b *Batch, terms Terms) int {
 		p.conn.Counters.Reads.Add(uint64(count))
 	}
 	p.number += uint64(count)
-	p.work += count + consumed>>8
+	p.work += count + consumed>>7
 	p.added(end - start)
 	return count
 }
 
-// answer appends the reply to a common read that is clean and in memory. It counts once the read's ticket is confirmed.
-func (p *Pipeline) answer(r *request, terms *Terms, number uint64, out []byte) (_ []byte, ok bool) {
-	if r.replica == nil || !r.lookup.IsRow(r.own, terms.Rights, terms.Keys) || p.hasLane(r.laneKey) {
+// answer appends the reply to a read of one key that is clean and in memory. It counts once the read's ticket is confirmed.
+func (p *Pipeline) answer(b *Batch, r *request, terms *Terms, number uint64, out []byte) (_ []byte, ok bool) {
+	if r.replica == nil || p.hasLane(r.laneKey) {
+		return nil, false
+	}
+	isRow := r.lookup.IsRow(r.own, terms.Rights, terms.User.Keys())
+	if !isRow && !r.lookup.MayRun(r.own) {
 		return nil, false
 	}
 	if r.ticket, ok = p.admitAtOnce(r.replica, r.lookup.Keys(), r.lookup.Slot()); !ok {
@@ -241,7 +246,11 @@ func (p *Pipeline) answer(r *request, terms *Terms, number uint64, out []byte) (
 	if !r.glance.Open() {
 		return nil, false
 	}
-	out, ok = r.lookup.Answer(r.own, r.glance, r.replica, terms.Protocol, resp.Small, p.label(out, number))
+	if out = p.label(out, number); isRow {
+		out, ok = r.lookup.Answer(r.own, r.glance, r.replica, terms.Protocol, resp.Small, out)
+	} else {
+		out, ok = r.lookup.Run(&b.scratch, r.own, terms.User, r.glance, r.replica, terms.Protocol, resp.Small, out)
+	}
 	return out, r.glance.Close() && ok
 }
 

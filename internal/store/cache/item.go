@@ -69,8 +69,10 @@ type Item struct {
 	bytes        []byte // from its header to the end of its class's size
 	index, value []byte
 	checked      uint64 // a bit for each part
-	shard        *shard
-	slot         *slot
+	// copied says that the item straddles pages, so that bytes is a copy. That gets each part as it is checked.
+	copied bool
+	shard  *shard
+	slot   *slot
 }
 
 // parse takes bytes that may be damaged, and reports whether their lengths fit. It returns the key.
@@ -121,17 +123,36 @@ func (it *Item) partOf(field []byte) (part int) {
 	return part
 }
 
-func (it *Item) headSum() uint32 { return checksum(it.bytes[lengthsAt : it.valueAt()+it.end(0)]) }
+func (it *Item) headEnd() int { return it.valueAt() + it.end(0) }
+
+func (it *Item) headSum() uint32 { return checksum(it.bytes[lengthsAt:it.headEnd()]) }
 
 // seal follows any change to the head.
 func (it *Item) seal() { le.PutUint32(it.bytes, it.headSum()) }
+
+// load and store move a range of the bytes between the pages and the copy, if there is one.
+func (it *Item) load(from, to int) {
+	if it.copied {
+		it.shard.pool.read(it.bytes[from:from], it.pages(), int(it.slot.index)*len(it.bytes)+from, to-from)
+	}
+}
+
+func (it *Item) store(from, to int) {
+	if it.copied {
+		it.shard.pool.write(it.pages(), int(it.slot.index)*len(it.bytes)+from, it.bytes[from:to])
+	}
+}
+
+func (it *Item) pages() array { return it.shard.classes[it.slot.class()].items }
 
 // check reports whether a part is sound. If not, no part is ever found again, since writes pass a damaged item by.
 func (it *Item) check(part int) bool {
 	if it.checked>>part&1 != 0 {
 		return true
 	}
-	if checksum(it.value[it.start(part):it.end(part)]) == le.Uint32(it.entry(part)[6:]) {
+	start, end := it.start(part), it.end(part)
+	it.load(it.valueAt()+start, it.valueAt()+end)
+	if checksum(it.value[start:end]) == le.Uint32(it.entry(part)[6:]) {
 		it.checked |= 1 << part
 		return true
 	}

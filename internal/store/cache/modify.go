@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"math"
 	"unsafe"
 
 	"github.com/tallow-arcade/picket/internal/model/record"
@@ -24,11 +25,8 @@ func (c *Cache) Modify(spare *[]byte, chain view.ChainID, key []byte, delta reco
 	if at < 0 {
 		return false
 	}
-	inPlace := &s.inFirstPage(it.slot)[0] == &it.bytes[0]
 	if len(it.index) > 0 && it.patch(delta) {
-		if s.noteUse(it.slot); !inPlace {
-			s.pool.write(s.classes[it.slot.class()].items, int(it.slot.index)*len(it.bytes), it.bytes)
-		}
+		s.noteUse(it.slot)
 		return true
 	}
 	if !it.checkFrom(1) {
@@ -40,7 +38,7 @@ func (c *Cache) Modify(spare *[]byte, chain view.ChainID, key []byte, delta reco
 	}
 	s.noteUse(it.slot)
 	switch {
-	case !inPlace || unsafe.SliceData(value) != unsafe.SliceData(it.value):
+	case it.copied || unsafe.SliceData(value) != unsafe.SliceData(it.value):
 		s.putAt(at, n, value)
 	case classOf(it.valueAt()+len(value)) != it.slot.class() || len(it.index) > 0 || len(value) >= minIndexed:
 		*spare = append(*spare, value...)
@@ -70,6 +68,7 @@ func (it *Item) patch(delta record.Record) bool {
 	}
 	var splices [8]splice
 	count, size, peak := 0, len(it.value), len(it.value)
+	shifted := math.MaxInt // the first byte of the value that moves
 	for changes := delta.Fields().Packed(); len(changes) > 0; count++ {
 		name, field, rest := changes.CutChange()
 		part := it.partOf(name)
@@ -78,10 +77,16 @@ func (it *Item) patch(delta record.Record) bool {
 		}
 		at, old := record.Packed(it.value[it.start(part):it.end(part)]).Place(name)
 		splices[count] = splice{part, it.start(part) + at, old, field}
+		if len(field) != old {
+			shifted = min(shifted, it.start(part)+at)
+		}
 		changes, size, peak = rest, size+len(field)-old, peak+max(len(field)-old, 0)
 	}
 	if peak > min(cap(it.value), record.MaxSmallBytes) || size <= 2*len(delta) || classOf(it.valueAt()+size) != it.slot.class() {
 		return false
+	}
+	if shifted != math.MaxInt {
+		it.load(it.valueAt()+shifted, it.valueAt()+len(it.value))
 	}
 	for i := count - 1; i >= 0; i-- { // From the last, so that the others' places stay true.
 		it.splice(&splices[i])
@@ -89,9 +94,14 @@ func (it *Item) patch(delta record.Record) bool {
 	for _, s := range splices[:count] {
 		if s.part > 0 {
 			le.PutUint32(it.entry(s.part)[6:], checksum(it.value[it.start(s.part):it.end(s.part)]))
+			it.store(it.valueAt()+it.start(s.part), it.valueAt()+it.end(s.part))
 		}
 	}
 	it.seal()
+	it.store(0, it.headEnd())
+	if shifted != math.MaxInt {
+		it.store(it.valueAt()+min(shifted, size), it.valueAt()+size)
+	}
 	return true
 }
 

@@ -26,8 +26,8 @@ type Probe struct {
 const (
 	// Once it has seen so much of an item read, the processor fetches the rest by itself.
 	maxPrefetchedBytes = 2 << 10
-	// usualHeadBytes have the head of a record of up to 2 KiB.
-	usualHeadBytes = 192
+	// usualHeadBytes have a head, but for a long index.
+	usualHeadBytes = 128
 )
 
 // sharedTable is the list of a table's pages, for readers with no lock. A table only grows, and the pages
@@ -92,11 +92,11 @@ func (p *Probe) FetchHead() {
 	const longKey = 128
 	switch size := p.guess(); {
 	case size == 0:
-	case size < minIndexed+longKey || size > len(p.item): // One that straddles pages is copied whole.
-		prefetch.Bytes(p.item[:min(len(p.item), maxPrefetchedBytes)])
+	case size < minIndexed+longKey || len(p.item) < usualHeadBytes:
+		prefetch.Bytes(p.item)
 		p.item = nil
 	default:
-		prefetch.Bytes(p.item[:usualHeadBytes])
+		prefetch.Bytes(p.item[:min(len(p.item), usualHeadBytes+min(size/32, usualParts*entryBytes))])
 	}
 }
 
@@ -106,7 +106,7 @@ func (p *Probe) FetchNear(field []byte) {
 		return
 	}
 	var it Item
-	if _, ok := it.parse(p.item); ok {
+	if _, ok := it.parse(p.item); ok { // It fails for one that straddles pages.
 		part := it.partOf(field)
 		end := it.end(part)
 		start := min(it.start(part), end)

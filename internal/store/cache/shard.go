@@ -117,16 +117,22 @@ func (s *shard) open(it *Item, spare *[]byte, slot *slot, n *name) bool {
 		return false
 	}
 	item, size := s.inFirstPage(slot), sizeOf(slot.class())
-	if len(item) < size {
-		*spare = s.pool.read(*spare, s.classes[slot.class()].items, int(slot.index)*size, size)
+	it.shard, it.slot, it.copied = s, slot, len(item) < size
+	if it.copied {
+		*spare = slices.Grow(*spare, size)[:len(*spare)+size]
 		item = (*spare)[len(*spare)-size:]
+		it.bytes = item
+		it.load(0, headerBytes)
 	}
 	key, ok := it.parse(item[:size:size])
+	if ok && it.copied {
+		it.load(headerBytes, it.valueAt())
+		it.load(it.valueAt(), it.headEnd())
+	}
 	if !ok || it.headSum() != le.Uint32(item) {
 		s.spoiled.Store(true)
 		return false
 	}
-	it.shard, it.slot = s, slot
 	return bytes.Equal(key, n.key)
 }
 

@@ -1,0 +1,64 @@
+package command
+
+import (
+	"strings"
+
+	"github.com/tallow-arcade/picket/internal/command/acl"
+	"github.com/tallow-arcade/picket/internal/model/kv"
+)
+
+// fewWords are the most that a read with an OnlyKey has.
+const fewWords = 64
+
+// OnlyKey returns the kv key of a short command that names just one, and is no script. Otherwise it returns nil.
+// Running such a read takes a time that the key's size bounds.
+func (r *Request) OnlyKey() []byte {
+	if s := r.plain.spec; s == nil || s.script || s.wholeTag || r.isOfCatalog() || len(r.keys) != 1 || r.words > fewWords {
+		return nil
+	}
+	return r.keys[0]
+}
+
+// Scratch is what a read works in. Reads that run one after another are quicker if they share one, which stays in the processor's cache.
+type Scratch struct {
+	execution *execution
+	request   Request // of Lookup.Run
+}
+
+// ReadIn is Read for one that is not streamed, and so need not keep a Scratch of its own.
+func (r *Request) ReadIn(s *Scratch, state kv.Reader, clock kv.Clock, p Protocol, out []byte) []byte {
+	own := r.execution
+	r.execution = s.execution
+	out = r.read(state, nil, clock, p, out)
+	r.execution, s.execution = own, r.execution
+	return out
+}
+
+// MayRun reports whether a read that is no row seems to be one for Run. A random pick is not,
+// since one that is declined would draw afresh: see Request.seed.
+func (l *Lookup) MayRun(words [][]byte) bool {
+	s := l.spec
+	return s.row == nil && len(words) <= fewWords && s.takes(len(words)-1) && (len(words) == 2 || s.role(1) != 'k') &&
+		!strings.Contains(s.name, "rand")
+}
+
+// Run is Answer for any other short read of one key. It takes a Request, but one that no pipeline has to keep.
+func (l *Lookup) Run(s *Scratch, words [][]byte, user *acl.User, key kv.Reader, clock kv.Clock, p Protocol, most int, out []byte) (_ []byte, ok bool) {
+	r, start := &s.request, len(out)
+	if r.Parse(words) != nil || r.OnlyKey() == nil {
+		return out, false
+	}
+	r.user, r.sink = user, closedSink{}
+	if r.Permit(words) != nil {
+		return out, false
+	}
+	out = r.read(key, nil, clock, p, out)
+	return out, r.execution.err == nil && out[start] != '-' && len(out)-start <= most
+}
+
+// closedSink fails a read that has a long reply, or much work to do.
+type closedSink struct{}
+
+func (closedSink) Spill([]byte) bool { return false }
+func (closedSink) MayTakeLong() bool { return false }
+func (closedSink) IsFar() bool       { return false }
