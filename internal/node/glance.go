@@ -35,3 +35,5 @@ func (n *node) Aim(spare backend.Glance, id view.ChainID, key []byte) backend.Gl
 	n.store.Aim(g, id, key)
 	return g
 }
+
+func (r *replica) IsNewcomer(keys [][]byte) bool { return r.disk.IsNewcomer(keys) }

@@ -69,6 +69,9 @@ type Replica interface {
 	Holds(keys [][]byte) bool
 	// Attach gives its state to a glance that has been aimed at its chain, and asks for the memory that Admit will read.
 	Attach(Glance)
+	// IsNewcomer reports whether the keys are those of a player who is not in memory, and who was not asked for
+	// until just now. It counts as asking.
+	IsNewcomer(keys [][]byte) bool
 	// History returns the applied entries. Like State, it is for a read that has been admitted.
 	History() kv.History
 	// Confirm checks the lease after a read (R1). It takes no lock.
