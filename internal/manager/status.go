@@ -167,7 +167,7 @@ func nodeStatuses(s *plan.State, v sight) []control.NodeStatus {
 			node.Formats = v.heard[name].Report.Formats
 		}
 		if q := quarantines[name]; q != nil {
-			node.Quarantine = &control.Quarantine{Reason: q.Reason, Strikes: q.Strikes, SteadySeconds: q.Steady.Seconds(), TermSeconds: q.Term.Seconds()}
+			node.Quarantine = &control.Quarantine{Reason: q.Reason, Aside: q.Aside, Strikes: q.Strikes, SteadySeconds: q.Steady.Seconds(), TermSeconds: q.Term.Seconds()}
 		}
 		if traffic := v.heard[name].Traffic; node.Up && traffic != nil {
 			node.Requests, node.Memory, node.Disk = traffic.Reads+traffic.Writes, traffic.Memory, traffic.Disk

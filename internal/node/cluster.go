@@ -173,6 +173,8 @@ func (c *cluster) replica(id view.ChainID) *replica {
 func (n *node) deliver(now chain.Time, from string, m *chain.Message) {
 	switch {
 	case (m.Kind == chain.Ask || m.Kind == chain.PairAsk) && n.tickerHangs(now):
+	case m.Kind == chain.Echo:
+		n.echoes.receive(now, from, m)
 	case m.IsForPair():
 		n.deliverToPairs(now, from, m)
 	case n.Deaf == nil || !n.Deaf(from, m.Chain):

@@ -83,6 +83,7 @@ func (e diskEvents) Synced(id view.ChainID, ticket uint64) {
 
 // afterSync leaves the replicas' messages queued. They go out together, in rounds.afterSync.
 func (n *node) afterSync(entries int) {
+	n.echoes.noteSync(entries)
 	for group := range slices.Chunk(n.synced, peer.GroupSize) {
 		expect(group)
 		at := now()

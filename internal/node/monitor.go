@@ -58,6 +58,10 @@ func (n *node) measure(m monitor.Metrics) {
 	m.Gauge("feed_reach_seconds", "How far back the change feed goes on this node, in running time.", reach.Seconds())
 	m.Flag("feed_cut_short", "Whether --feed-size keeps that below --feed-retention.", cutShort)
 	m.Flag("disk_slow", "Whether the node tells the managers that its disk is slow.", n.slowDisk.Load())
+	late := n.echoes.lateness()
+	for _, cause := range view.Causes {
+		m.Flag("node_late", "Whether the node finds itself late beside its peers, and asks to step aside.", late.Cause == cause, "cause", string(cause))
+	}
 	m.Gauge("disk_backlog_bytes", "Entries that wait to be synced.", float64(n.store.Backlog()))
 	m.Gauge("disk_sync_lag_seconds", "How long entries wait to be synced.", n.store.SyncLag().Seconds())
 	space := n.store.Space()

@@ -106,6 +106,7 @@ type node struct {
 	learners                chain.Learners
 	clock                   timeofday.Clock
 	pairs                   *chain.Pairs
+	echoes                  *echoes
 	scrubs                  scrubs
 	expiryPacer             duty.Pacer
 	recountPacer            duty.Pacer
@@ -139,6 +140,7 @@ func Run(ctx context.Context, options Options) error {
 		lookups:           lookups{semaphore: make(chan struct{}, maxLookups)},
 	}
 	n.pairs = chain.NewPairs(pairHost{n}, &n.clock, newIncarnation())
+	n.echoes = newEchoes(n)
 	n.rounds = newRounds(n.Round, n.holdLinks, func() bool { return n.store.Backlog() > 0 })
 	var listeners [view.PeerPort + 1]net.Listener
 	for port := range view.PeerPort + 1 {
@@ -219,6 +221,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { cutAtDeadDisk(n.ctx, n.diskStall, n.server.Cut) })
 	n.background(func() { n.runMovers(n.ctx) })
 	n.background(func() { n.settleHome(home, homeOwed) })
+	n.background(n.echoes.run)
 	n.background(n.warm)
 	n.background(n.watchService)
 	n.background(n.measureUsage)

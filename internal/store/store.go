@@ -352,6 +352,9 @@ func (s *Store) Backlog() int64 {
 	return s.log.Backlog() + s.blobs.Backlog() + s.feed.Backlog() + s.overdueChanges()
 }
 
+// Unsynced is the part of the Backlog that is in the log's entries, for which writes are waiting.
+func (s *Store) Unsynced() int64 { return s.log.Backlog() }
+
 // SyncLag is the longer of the last log sync and the one in progress.
 func (s *Store) SyncLag() time.Duration { return s.log.SyncLag() }
 

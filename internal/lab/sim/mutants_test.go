@@ -139,7 +139,6 @@ var edits = []edit{
 	{"R4 wait until the entry is applied", "protocol/chain/read.go", "return w.needs <= r.log.applied.Seq", "return w.needs <= r.log.committed"},
 	{"R5 void the reads of an earlier generation", "protocol/chain/gate.go", " && g.generation.Load() == uint64(ticket)", ""},
 	{"R5 fail replies whose entries are cut", "protocol/chain/log.go", "r.undoRepliesAfter(keep)", ""},
-	{"R5 fail replies on leaving", "protocol/chain/views.go", "r.owed = r.failReplies(r.owed, never)", ""},
 	{"R5 a cut write is undone only once the view opens", "protocol/chain/write.go", "len(r.undone) > 0 && r.isOpen()", "len(r.undone) > 0"},
 	{"R6 commit nothing in a standstill", "protocol/chain/replicate.go", "if r.standsStill() { // R6", "if false {"},
 	{"R6 commit between standstills", "protocol/chain/answer.go", "func (r *Replica) standsStill() bool { return r.now < r.stillUntil }", "func (r *Replica) standsStill() bool { return r.stillUntil > 0 }"},

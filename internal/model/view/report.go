@@ -20,6 +20,8 @@ type NodeReport struct {
 	Stalls uint64 `json:"stalls,omitempty"`
 	// Leaving asks to be taken out of every chain, because the process is about to stop.
 	Leaving bool `json:"leaving,omitempty"`
+	// Late is its word that it holds up its chains, and should step aside (A1).
+	Late Lateness `json:"late,omitzero"`
 	// Ended are the incarnations of the last process that stopped in order on this folder, if that was on another machine (I9).
 	Ended []Incarnation `json:"ended,omitempty"`
 	// Restored says that the node's folder is a copy, which may be old, and that the node has yet to rejoin its chains from it (C5).

@@ -25,16 +25,19 @@ type encodedReplica struct {
 }
 
 func encodeReport(report view.NodeReport) *encodedReport {
-	encoded := &encodedReport{replicas: make([]encodedReplica, len(report.Replicas))}
-	encoded.node = encodeJSON(struct {
-		*view.NodeReport
-		Replicas struct{} `json:"replicas,omitzero"` // hides the report's own
-	}{NodeReport: &report})
+	encoded := &encodedReport{node: encodeNode(&report), replicas: make([]encodedReplica, len(report.Replicas))}
 	for i := range report.Replicas {
 		encoded.replicas[i] = encodedReplica{report.Replicas[i].Chain, encodeJSON(&report.Replicas[i])}
 	}
 	slices.SortFunc(encoded.replicas, func(a, b encodedReplica) int { return cmp.Compare(a.chain, b.chain) })
 	return encoded
+}
+
+func encodeNode(report *view.NodeReport) []byte {
+	return encodeJSON(struct {
+		*view.NodeReport
+		Replicas struct{} `json:"replicas,omitzero"` // hides the report's own
+	}{NodeReport: report})
 }
 
 // replica returns nil if the report has none of the chain.

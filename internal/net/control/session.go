@@ -72,9 +72,11 @@ type Session struct {
 	doubted    []string // addresses that are left out of the maps delivered (I8); replaced, never changed
 	returned   bool     // see intro
 	hello      hello
-	report     *encodedReport // the newest
-	reportAt   time.Time      // when that was finished
-	beats      uint64         // counts the reports taken, changed or not
+	report     *encodedReport  // the newest
+	taken      view.NodeReport // what that encodes
+	late       view.Lateness   // see SetLate
+	reportAt   time.Time       // when that was finished
+	beats      uint64          // counts the reports taken, changed or not
 	traffic    *Traffic
 	trafficAt  time.Time
 	mapSummary *view.MapSummary
@@ -238,9 +240,6 @@ func (s *Session) takeReport() {
 	}
 	report := s.options.Report()
 	encoded := encodeReport(report)
-	if encoded.equal(s.report) {
-		encoded = s.report // The links can then tell at a glance.
-	}
 	traffic := s.traffic
 	if s.options.Traffic != nil && time.Since(s.trafficAt) >= trafficPeriod {
 		traffic, s.trafficAt = new(s.options.Traffic()), time.Now()
@@ -248,8 +247,31 @@ func (s *Session) takeReport() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.traffic = traffic
-	s.report, s.hello = encoded, hello{Node: report.Node, Cluster: report.Cluster, Knows: format.Known}
+	s.taken, s.hello = report, hello{Node: report.Node, Cluster: report.Cluster, Knows: format.Known}
 	s.reportAt = time.Now()
+	s.publishReport(encoded)
+}
+
+// SetLate puts the node's word on itself into this and all later reports (A2). It sends the last report again with that
+// word, since taking a new one waits for every replica, and one of them may be waiting for the disk.
+func (s *Session) SetLate(late view.Lateness) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.late = late
+	if s.report != nil {
+		s.publishReport(s.report)
+	}
+}
+
+// publishReport sends the encoding of the report that was last taken. The caller holds the lock.
+func (s *Session) publishReport(encoded *encodedReport) {
+	if s.taken.Late != s.late {
+		s.taken.Late = s.late
+		encoded = &encodedReport{node: encodeNode(&s.taken), replicas: encoded.replicas}
+	}
+	if !encoded.equal(s.report) { // Otherwise the links can tell at a glance.
+		s.report = encoded
+	}
 	s.beats++
 	for _, l := range s.links {
 		if l.watched() {

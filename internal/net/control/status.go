@@ -132,6 +132,8 @@ type NodeStatus struct {
 type Quarantine struct {
 	Reason  string `json:"reason"`
 	Strikes int    `json:"strikes"`
+	// Aside is the cause, if the node has stepped aside because it was late (A2).
+	Aside view.Cause `json:"aside,omitempty"`
 	// It returns once it has been steady for its term.
 	SteadySeconds float64 `json:"steady_seconds"`
 	TermSeconds   float64 `json:"term_seconds"`

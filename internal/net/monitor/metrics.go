@@ -21,12 +21,12 @@ func (m Metrics) Gauge(name, help string, value float64, labels ...string) {
 }
 
 // Flag reports a condition, as 1 or 0.
-func (m Metrics) Flag(name, help string, holds bool) {
+func (m Metrics) Flag(name, help string, holds bool, labels ...string) {
 	value := 0.0
 	if holds {
 		value = 1
 	}
-	m.Gauge(name, help, value)
+	m.Gauge(name, help, value, labels...)
 }
 
 // Counter reports a value that only rises while the process runs.

@@ -76,7 +76,7 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 type links struct{ leases, probes, rest *link }
 
 func isLease(m *chain.Message) bool {
-	return m.Kind == chain.Ask || m.Kind == chain.Grant || m.IsForPair()
+	return m.Kind == chain.Ask || m.Kind == chain.Grant || m.IsForPair() || m.Kind == chain.Echo
 }
 
 // Send queues a message until the next Flush. It never blocks.

@@ -21,7 +21,7 @@ func (r *Replica) assertInvariants() {
 	r.assert(r.mark <= l.synced, "the durable mark covers only synced entries (W3)")
 	r.assert(r.mark == 0 || r.marker > 0 && r.mark >= r.marker, "the durable mark does not fall short of the view's marker (W3)")
 	r.assert(r.isHead() || len(r.held) == 0, "only the head holds writes (W1)")
-	r.assert(r.isMember() || len(r.owed) == 0 && r.gate.generation.Load() == 0, "only a member owes replies or admits reads (R5)")
+	r.assert(r.isMember() || r.gate.generation.Load() == 0, "only a member admits reads (R5)")
 }
 
 // CheckInvariants panics if the replica's state is not sound. It walks the log

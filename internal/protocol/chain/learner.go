@@ -273,6 +273,7 @@ func (r *Replica) Install(now Time, p view.Position) bool {
 }
 
 func (r *Replica) replace(p view.Position) {
+	r.giveUpKeptReplies() // A snapshot does not show whose entries committed (A5).
 	r.setAside(r.log.entries)
 	r.replacing = true
 	r.log.reset(p)

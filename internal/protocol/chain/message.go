@@ -31,6 +31,9 @@ const (
 	Withdraw                    // Chain's promise no longer stands (L10): ID is the term that ends, and Term the next
 )
 
+// Echo is for no replica, but for the node's echo.Watch (A1), from format 11 on. Its Entries are one, whose value is the echo.
+const Echo Kind = 32
+
 // IsForPair reports whether the message is for the node's Pairs, and not for a replica.
 func (m *Message) IsForPair() bool { return m.Kind >= PairAsk && m.Kind <= Withdraw }
 

@@ -364,6 +364,7 @@ func (r *Replica) flow() {
 		r.releaseReplies()
 	} else {
 		r.fetch()
+		r.followKeptReplies()
 	}
 	r.applyCommitted()
 	if r.readsMayMove {

@@ -83,6 +83,9 @@ func (r *Replica) Assign(now Time, a *view.Assignment) {
 	if a.View.Number == r.view.Number && a.Recovering && r.isMember() { // C3
 		r.enter(r.view, -1)
 	}
+	if a.View.Number == r.view.Number && !r.isMember() && (!r.learning || a.Recovering) { // R5
+		r.giveUpKeptReplies()
+	}
 	if r.answerWithheld && !r.mayFallBack() {
 		r.answerWithheld, r.majorityInFlight = false, false
 		r.repeatMajorityQuestion()
@@ -136,7 +139,6 @@ func (r *Replica) enter(v *view.View, place int) {
 	}
 	r.undone = r.failReplies(r.undone, never)
 	if leaving {
-		r.owed = r.failReplies(r.owed, never) // R5
 		r.retire()
 	}
 	if r.isHead() != wasHead {

@@ -265,6 +265,8 @@ func (c *draft) diagnoseShort() Diagnosis {
 		d.Problem, d.WaitingFor, d.Until = "lacks a member, and keeps its place to save a copy", namesOf(awaited), until
 		d.Remedy = "none needed if it is restarting, and after that time it is replaced; " +
 			"to replace it now, run `picket node drain NAME`, or if it is powered off or wiped for good, `picket node lost NAME`"
+	case c.expectsReturn():
+		d.Problem, d.Mending = "lacks a member, which has stepped aside and follows as a learner", true
 	case slices.ContainsFunc(c.candidates(), c.stuck):
 		d.Problem = "lacks a member, and its replacement is overdue"
 		d.Remedy = "read the replacement's log and check its links to the members, or start a new node"

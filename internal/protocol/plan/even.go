@@ -19,7 +19,7 @@ func Even(s *State, seen *Observations, now time.Time) bool {
 		n.Overdue = time.Time{} // That lasts for over a minute, and matters only if the node would then be given something.
 	}
 	heldBack := func(n *node) bool { return n.usable() && p.suspect(n) }
-	if !p.steady() || slices.ContainsFunc(p.chains, unready) || slices.ContainsFunc(p.nodes, heldBack) {
+	if !p.steady() || p.hasSteppedAside(p.nodes, steadyAfter) || slices.ContainsFunc(p.chains, unready) || slices.ContainsFunc(p.nodes, heldBack) {
 		return false
 	}
 	// The drafts are thrown away, so these only show what the next round would do.

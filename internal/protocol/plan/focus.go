@@ -98,7 +98,7 @@ func (f *focus) remember(p *planner, s *State, changes []Change) {
 	f.last, f.awake = s, map[view.CellID]bool{}
 	for _, n := range p.nodes {
 		f.sums[n.Name] = sums{n.load, n.copyTime}
-		if n.reached && (n.Quarantined || n.heard.eventful || len(n.lossyLinks()) > 0 || n.heard.report.DiskStall > 0) {
+		if n.reached && (n.Quarantined || n.isLate() || n.heard.eventful || len(n.lossyLinks()) > 0 || n.heard.report.DiskStall > 0) {
 			f.wake(n.Name)
 		}
 	}

@@ -58,6 +58,10 @@ const (
 
 	// An empty place is kept this long for a node that still has the data, however little that is (C6).
 	grace leases = 4
+	// For a node that has stepped aside it is kept this long, which outlasts a few stalls and their terms (A7).
+	asideGrace leases = 15
+	// Where no notice has to be stored, a stall must have been reported for this long (A2).
+	stallHearing leases = 0.1
 	// A chain then leaves the windows to a shorter one for this long. One failure empties
 	// its places over several rounds, and the first to be ready would fill every window.
 	yieldFor leases = 1

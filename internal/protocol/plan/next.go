@@ -33,6 +33,7 @@ func round(s *State, seen *Observations, now time.Time) []Change {
 	}
 	p := look(s, seen, now)
 	p.judge()
+	p.hearTheLate(s)
 	p.reviewRivals()
 	for _, c := range p.chains {
 		if !c.Gone {
@@ -97,6 +98,7 @@ func (c *draft) mend() {
 	case c.removeHung():
 	case c.removeStranded():
 	case c.removeLeaving():
+	case c.stepAside():
 	case !c.open() || c.disputed():
 	case c.removeReplaced():
 	case c.admitLearners():

@@ -30,23 +30,25 @@ const longestGap = 1200 * time.Millisecond
 
 // heard is the latest word from one node.
 type heard struct {
-	report       *view.NodeReport
-	reports      int // how many this process has sent
-	at           time.Time
-	startedAt    time.Time // when this leader first heard from this process
-	stalledAt    time.Time // when it last restarted, woke from a stall, or got back in touch
-	copyingAt    time.Time // when it last reported a snapshot on its way in, or keys on their way into memory
-	busyAt       time.Time // when it last reported that it was short of CPU
-	diskStallAt  time.Time // when it last reported a write that was waiting for its disk
-	disconnected bool
-	hasLost      bool           // packets, at some time
-	replicas     []testimony    // sorted by chain
-	ids          []view.ChainID // of the replicas, side by side for a quick search
-	logs         []*view.Report // those of the replicas that are not members, and tell where their logs end
-	diverged     []view.ChainID
-	vettedAt     uint64 // the version of a State that has every view which the replicas know (M4), or 0
-	eventful     bool   // some replica complains, copies or is behind, so each report adds to its story
-	episodes     map[grievance]episode
+	report      *view.NodeReport
+	reports     int // how many this process has sent
+	at          time.Time
+	startedAt   time.Time // when this leader first heard from this process
+	stalledAt   time.Time // when it last restarted, woke from a stall, or got back in touch
+	copyingAt   time.Time // when it last reported a snapshot on its way in, or keys on their way into memory
+	busyAt      time.Time // when it last reported that it was short of CPU
+	diskStallAt time.Time // when it last reported a write that was waiting for its disk
+	// It has reported that it is late since lateSince, and was last late at lateAt.
+	lateSince, lateAt time.Time
+	disconnected      bool
+	hasLost           bool           // packets, at some time
+	replicas          []testimony    // sorted by chain
+	ids               []view.ChainID // of the replicas, side by side for a quick search
+	logs              []*view.Report // those of the replicas that are not members, and tell where their logs end
+	diverged          []view.ChainID
+	vettedAt          uint64 // the version of a State that has every view which the replicas know (M4), or 0
+	eventful          bool   // some replica complains, copies or is behind, so each report adds to its story
+	episodes          map[grievance]episode
 }
 
 // testimony is a replica's report, and when it has been complaining.
@@ -117,6 +119,12 @@ func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 	}
 	if report.Scanning {
 		o.scannedAt = later(o.scannedAt, now)
+	}
+	if wasLate := before.report.Late.Cause != ""; wasLate || report.Late.Cause != "" {
+		h.lateAt = now
+		if !wasLate || h.reports == 1 {
+			h.lateSince = now
+		}
 	}
 	if report.Busy {
 		h.busyAt = now

@@ -42,11 +42,11 @@ func (p *planner) rearrangeIn(k *cell, share int, steady bool) {
 			busy++
 		}
 	}
-	if !steady {
+	if !steady || p.hasSteppedAside(k.nodes, steadyAfter) { // A8
 		return
 	}
 	limit := max(maxRearranging/len(p.cells), 2)
-	if p.large {
+	if p.large || p.hasSteppedAside(k.nodes, forgiveAfter) {
 		limit = 1
 	}
 	for _, c := range k.chains {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Standing is what the managers hold against a node (M6). Most nodes have none.
@@ -12,6 +14,8 @@ type Standing struct {
 	// A Quarantined node leaves every chain that can spare it, and joins none.
 	// It stays on as a learner, whose reports show whether it is steady again.
 	Quarantined bool `json:"quarantined,omitempty"`
+	// Aside says that it was last quarantined on its own word that it was late, and why (A2).
+	Aside view.Cause `json:"aside,omitempty"`
 	// Since is when it was last quarantined or released.
 	Since time.Time `json:"since,omitzero"`
 	// Served is how long it had been steady at ServedAt. That is stored once a lease,
@@ -31,7 +35,7 @@ type Standing struct {
 func (p *planner) quarantine(n *node, fault Fault, evidence string) {
 	n.Strikes = min(p.strikes(n)+1, maxStrikes)
 	n.Quarantined, n.Since, n.Fault, n.Evidence, n.Process = true, p.now, fault, evidence, 0
-	n.Served, n.ServedAt = 0, p.now
+	n.Served, n.ServedAt, n.Aside = 0, p.now, ""
 	if n.heard != nil {
 		n.Process = n.heard.report.Process
 	}
@@ -68,7 +72,10 @@ func (p *planner) term(n *node) leases {
 	if strikes <= 0 {
 		return 0
 	}
-	term := firstTerm * leases(int(1)<<(strikes-1))
+	term := leases(int(1) << (strikes - 1))
+	if n.Aside == "" {
+		term *= firstTerm
+	}
 	if !atLeast(p.settings.Replicas, p.nodes, func(o *node) bool { return o.usable() && !o.Quarantined }) {
 		return min(term, neededTerm)
 	}
@@ -81,7 +88,7 @@ func (p *planner) steadyFor(n *node) time.Duration {
 	if n.heard == nil {
 		return 0
 	}
-	faltered := later(n.heard.stalledAt, p.lastLoss(n))
+	faltered := later(later(n.heard.stalledAt, n.heard.lateAt), p.lastLoss(n))
 	for _, t := range n.heard.replicas {
 		// A chain that is broken anyway gives anyone cause to complain.
 		if t.complainedAt.After(faltered) && (p.chain(t.Chain) == nil || !p.chain(t.Chain).disputed()) {
@@ -126,7 +133,8 @@ func (c *draft) keepsOut(n *node) bool { return n.Quarantined && len(c.members) 
 
 // removeQuarantined carries out M6, if enough members remain and nothing is wrong with them.
 func (c *draft) removeQuarantined() bool {
-	keep := c.everyone() &^ c.quarantined()
+	going := c.quarantined() &^ c.aside()
+	keep := c.everyone() &^ going
 	if keep == c.everyone() || c.running() != c.everyone() || keep.size() < c.safeSize() || keep&c.present() == 0 || !c.mayKeep(keep) {
 		return false
 	}
@@ -139,7 +147,7 @@ func (c *draft) removeQuarantined() bool {
 	}
 	var reasons []string
 	for _, fault := range faults {
-		if g := c.those(func(m *member) bool { return m.node.Quarantined && m.node.Fault == fault }); g != 0 {
+		if g := c.those(func(m *member) bool { return m.node.Fault == fault }) & going; g != 0 {
 			reasons = append(reasons, c.list(g)+" "+string(fault))
 		}
 	}
@@ -183,6 +191,7 @@ func (c *draft) removeHung() bool {
 // Quarantine describes a quarantined node, for `picket status`.
 type Quarantine struct {
 	Reason  string
+	Aside   view.Cause // see Standing
 	Strikes int
 	// It is released once it has been steady for its term.
 	Steady time.Duration
@@ -198,7 +207,7 @@ func Quarantines(s *State, seen *Observations, now time.Time) map[string]*Quaran
 	p := survey(s, seen, now)
 	for _, n := range p.nodes {
 		if n.Quarantined && n.heard != nil && n.connected {
-			all[n.Name] = &Quarantine{n.Evidence, n.Strikes, p.steadyFor(n), p.term(n).of(p.settings.Lease)}
+			all[n.Name] = &Quarantine{n.Evidence, n.Aside, n.Strikes, p.steadyFor(n), p.term(n).of(p.settings.Lease)}
 		}
 	}
 	return all

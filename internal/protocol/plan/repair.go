@@ -104,7 +104,7 @@ func (p *planner) repair() (done bool) {
 // keepsPlace reports whether an empty place still waits for its node (C6). A new leader cannot yet tell that the node is away.
 // And after an outage of the managers, the writes that have waited should not have to queue behind hundreds of copies.
 func (c *draft) keepsPlace() bool {
-	return !c.passed(c.Vacated, grace) || !c.exceeds(c.leading, awayAfter)
+	return !c.passed(c.Vacated, grace) || !c.exceeds(c.leading, awayAfter) || c.expectsReturn()
 }
 
 // candidates returns the learners that are expected to join. The others are in quarantine.

@@ -51,6 +51,7 @@ type node struct {
 	present, reporting, reached, away, longAway bool
 	leaving                                     bool
 	hung                                        bool // it runs, but its disk does not answer
+	stepsAside                                  bool // it is late, and is to leave its chains as soon as they have their notices (A2)
 	hasLost                                     bool // packets, at some time
 	soleMember                                  bool // of some chain
 	// connected is more patient than reached, since a busy node's reports are late too.

@@ -1,0 +1,127 @@
+package echo
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/model/view"
+)
+
+const (
+	// A node is late only if it takes slowerBy times as long as its peers.
+	slowerBy = 4
+	// It judges nothing until it has worked for firstRounds, in which the peers have shown how noisy they are.
+	firstRounds = 48
+	// It keeps pausing if it has had leastPauses in its last pauseRounds.
+	leastPauses = 3
+	pauseRounds = 80
+	// A peer's figures count for this long.
+	paceLasts = time.Second
+)
+
+// limits are the least delays that are worth a change of view.
+type limits struct{ stall, pause, sync, turn time.Duration }
+
+// limitsFor follows a long lease, by which the operator says that the machines are unsteady.
+// Between regions a change of view takes two commits and a write, and a few milliseconds are lost in a write's lap.
+func limitsFor(t view.Timing) limits {
+	unit, change := max(t.Lease, time.Second)/1000, 2*t.Commit()+t.Write()
+	return limits{stall: 20*unit + change, pause: 100*unit + t.Trip, sync: 8*unit + t.Trip/2, turn: 15*unit + t.Trip/2}
+}
+
+// yardstick returns what the slower peers take, but for the slowest quarter, which may be sick too.
+// It is not known unless most peers have just been heard, and at least two.
+func (w *Watch) yardstick(now Time) (pace Pace, known bool) {
+	var syncs, turns, worsts []time.Duration
+	for _, p := range w.peers {
+		if p.heardAt != 0 && now-p.heardAt < paceLasts+p.Distance {
+			syncs, turns, worsts = append(syncs, p.pace.Sync), append(turns, p.pace.Turn), append(worsts, p.pace.Worst)
+		}
+	}
+	if len(syncs) < 2 || 2*len(syncs) <= len(w.peers) || len(w.past.rounds) < firstRounds {
+		return Pace{}, false
+	}
+	const share = 0.7
+	return Pace{Sync: quantile(syncs, share), Turn: quantile(turns, share), Worst: quantile(worsts, share)}, true
+}
+
+// judge returns the lateness that has lasted, if any. Its figures stay as they first were, so that it makes one report.
+func (w *Watch) judge(now Time) view.Lateness {
+	peers, known := w.yardstick(now)
+	if !known {
+		return view.Lateness{}
+	}
+	// To be late, nearly all rounds must be. To be quick again, most must be.
+	share := 0.1
+	if w.lasting.Cause != "" {
+		share = 0.6
+	}
+	syncs := w.past.syncs(func(r round) time.Duration { return r.shortestSync })
+	sync, turn := quantile(syncs, share), quantile(w.past.turns(), share)
+	var late view.Lateness
+	switch pauses := w.pauses(max(w.limits.pause, slowerBy*peers.Worst)); {
+	case len(syncs) == recentRounds && sync > w.limits.sync+slowerBy*peers.Sync:
+		late = view.Lateness{Cause: view.SlowDisk, Takes: sync, Peers: peers.Sync}
+	case turn > w.limits.turn+slowerBy*peers.Turn:
+		late = view.Lateness{Cause: view.SlowAnswers, Takes: turn, Peers: peers.Turn}
+	case len(pauses) >= leastPauses:
+		late = view.Lateness{Cause: view.Pauses, Takes: slices.Max(pauses), Peers: peers.Worst}
+	}
+	if late.Cause == w.lasting.Cause {
+		return w.lasting
+	}
+	return late
+}
+
+// pauses returns the recent ones that were over the limit. One pause may show in two rounds in a row, as a timer and as a sync.
+func (w *Watch) pauses(limit time.Duration) (pauses []time.Duration) {
+	counted := false
+	for _, r := range w.past.last(pauseRounds) {
+		counted = r.pause() > limit && !counted
+		if counted {
+			pauses = append(pauses, r.pause())
+		}
+	}
+	return pauses
+}
+
+// watchStall follows the sync that is under way, and returns when to look at it again.
+func (w *Watch) watchStall(now Time) (next Time) {
+	waited := min(w.disk.Waiting, now-w.wokeAt)
+	if w.stall.Cause != "" && w.disk.Waiting >= w.stall.Takes { // It is the same sync.
+		return now + max(stalledLook, w.disk.Waiting/64)
+	}
+	w.stall = view.Lateness{}
+	peers, known := w.yardstick(now)
+	if holdsUp := w.disk.Backlog > 0 || now < w.trialUntil; !known || !holdsUp {
+		return now + w.limits.stall
+	}
+	if limit := max(w.limits.stall, stallOverNoise*peers.Worst) + allowance(w.disk.Backlog); waited < limit {
+		return now + min(limit-waited, w.limits.stall)
+	}
+	if took, quick := w.peersSyncedWithin(now, waited/2); quick {
+		w.stall = view.Lateness{Cause: view.StalledDisk, Takes: waited, Peers: took}
+		w.ask(now, true) // so that the peers know for whom they wait
+		return now + stalledLook
+	}
+	if gap := waited / 4; now-w.stallAsked >= gap {
+		w.stallAsked = now
+		w.ask(now, true)
+	}
+	return w.stallAsked + waited/3
+}
+
+// stallOverNoise is how many times longer than the peers' worst delay a sync has to take, to count as a stall.
+const stallOverNoise = 2
+
+// peersSyncedWithin reports whether most peers have begun and ended a sync in the last span, and how long that took at most.
+// Then whatever holds up this node's disk does not hold up theirs.
+func (w *Watch) peersSyncedWithin(now Time, span time.Duration) (took time.Duration, most bool) {
+	quick := 0
+	for _, p := range w.peers {
+		if began := p.heardAt - p.pace.Ago; p.heardAt != 0 && now-began <= span && p.pace.Waiting < span/2 {
+			quick, took = quick+1, max(took, p.pace.Took)
+		}
+	}
+	return took, 2*quick > len(w.peers)
+}

@@ -1,0 +1,96 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/tallow-arcade/picket/internal/model/view"
+)
+
+// This file is A2, A4, A7 and A8. A node that finds itself late (package echo) leaves its chains, and follows them
+// as a learner. That is a quarantine (M6) on the node's own word: it begins within one stall, and has a short term.
+
+const (
+	// fewestDisks is how many members a chain keeps, however late the others are.
+	fewestDisks = 3
+	// maxAside is how many nodes of a cell may be aside at a time.
+	maxAside = 2
+)
+
+func (n *node) isLate() bool  { return n.reached && n.heard.report.Late.Cause != "" }
+func (n *node) isAside() bool { return n.Quarantined && n.Aside != "" }
+
+func (c *draft) aside() group { return c.those(func(m *member) bool { return m.node.isAside() }) }
+
+// hearTheLate picks the nodes that are to step aside. Nothing is held against one until a chain has let it go,
+// which takes a notice (M11). So a stall that is shorter than a change of view costs no view, and no strike.
+func (p *planner) hearTheLate(s *State) {
+	for _, n := range p.nodes {
+		if !n.isLate() || n.Quarantined || n.leaving || n.loading() {
+			continue
+		}
+		unnoticed := len(p.arbiters.Witnesses) == 0 && !p.passed(n.heard.lateSince, stallHearing)
+		n.stepsAside = !unnoticed && p.hasRoomFor(n) && count(p.cellmates(s, n), (*node).isOut) < maxAside
+	}
+}
+
+// isOut reports whether the node runs, and is aside or about to be.
+func (n *node) isOut() bool { return n.stepsAside || n.isAside() && n.connected }
+
+func (p *planner) cellmates(s *State, n *node) []*node {
+	for _, k := range s.Cells {
+		if slices.Contains(k.Nodes, n.Name) {
+			return p.nodesNamed(k.Nodes)
+		}
+	}
+	return p.nodes
+}
+
+// stepAside makes learners of the late members. If any of them would have to stay, none goes, since the chain would wait all the same.
+func (c *draft) stepAside() bool {
+	going := c.those(func(m *member) bool { return m.node.stepsAside || m.node.isAside() })
+	keep := c.everyone() &^ going
+	if going == 0 || c.bootstrapping() || c.disputed() || keep&^c.alive() != 0 || !c.mayKeep(keep) || !c.keepsFloor(keep) {
+		return false
+	}
+	late := c.nodesOf(going)
+	c.issue(keep, nil, c.list(going)+" "+string(Slow))
+	if !c.issued {
+		return true
+	}
+	for _, n := range late {
+		if !n.Quarantined {
+			word := n.heard.report.Late
+			c.quarantine(n, Slow, "it stepped aside because "+word.String())
+			n.Aside = word.Cause
+		}
+		// It is told in the same map, so that a head keeps its replies (A5). The tail is the first to know what has committed.
+		tail := c.members[len(c.members)-1].Node
+		c.setLearners(append(slices.Clip(c.Learners), Learner{Learner: view.Learner{Node: n.Name, Source: tail}, Returning: true, Since: c.now}))
+	}
+	return true
+}
+
+// keepsFloor is A4. With so many proven members the view needs no bar (V7).
+func (c *draft) keepsFloor(keep group) bool {
+	if (keep & c.proven()).size() < max(fewestDisks, c.safeSize(), c.binding().Quorum()) {
+		return false
+	}
+	all, kept := c.nodesOf(c.everyone()), c.nodesOf(keep)
+	spansZones := func(nodes []*node) bool {
+		return slices.ContainsFunc(nodes, func(n *node) bool { return n.zone != nodes[0].zone })
+	}
+	losesRegion := func(n *node) bool { return !slices.ContainsFunc(kept, n.region.has) }
+	return spansZones(kept) == spansZones(all) && !slices.ContainsFunc(all, losesRegion)
+}
+
+// expectsReturn reports whether the chain keeps its empty places for nodes that have stepped aside.
+// After that they are absent like any others, and are replaced once that is worth the copying (C6).
+func (c *draft) expectsReturn() bool {
+	aside := count(c.Learners, func(l Learner) bool { return c.byName[l.Node].isAside() })
+	return aside > 0 && len(c.members)+aside >= c.settings.Replicas && !c.passed(c.Vacated, asideGrace)
+}
+
+// hasSteppedAside reports whether any of the nodes has stepped aside, or returned from that, within so long.
+func (p *planner) hasSteppedAside(nodes []*node, within leases) bool {
+	return slices.ContainsFunc(nodes, func(n *node) bool { return n.Aside != "" && !p.passed(n.Since, within) })
+}
