@@ -91,7 +91,7 @@ func (d *disk) append(j job) {
 
 func (d *disk) startSync() {
 	d.syncing = true
-	d.after(d.delay(d.shape.syncTime), func() {
+	d.after(d.echoing.beginSync(d.node, d.delay(d.shape.syncTime)), func() {
 		// Appends that came late miss this sync.
 		d.sync(1 + d.rand.IntN(len(d.appends)+1))
 		if d.syncing = false; len(d.appends) > 0 {

@@ -27,7 +27,7 @@ func (w *world) transmit(from, to *node, deliver func()) {
 	if !w.linked(from, to) || w.network.loss > 0 && w.chance(w.network.loss) {
 		return
 	}
-	w.queue.push(event{at: w.now + w.network.ailing.stall(from, to) + w.geography.oneWay(from, to) + w.hop(), node: to, run: deliver})
+	w.queue.push(event{at: w.now + w.network.ailing.stall(from, to) + w.echoing.linkDelay(from, to) + w.geography.oneWay(from, to) + w.hop(), node: to, run: deliver})
 	if w.network.repeat > 0 && w.chance(w.network.repeat) {
 		w.queue.push(event{at: w.now + w.geography.oneWay(from, to) + w.hop() + w.upTo(w.leases(oneOf(w, 0.01, 0.3, 3))), node: to, run: deliver})
 	}

@@ -121,6 +121,7 @@ func (n *node) start() {
 		n.every(100*ms, n.readSomething)
 	}
 	n.every(250*ms, n.gossip)
+	n.echoing.start(n)
 	n.askForBriefing()
 	n.changed()
 }
@@ -244,7 +245,7 @@ func (n *node) keepReporting() {
 func (n *node) report() {
 	n.reportDue = false
 	report := &view.NodeReport{Node: n.info, Process: uint64(n.life), Stalls: n.stalls, Leaving: n.leaving, Replicas: make([]view.Report, len(n.replicas))}
-	report.CopyTime = n.shape.claimedCopyTime()
+	report.CopyTime, report.Late = n.shape.claimedCopyTime(), n.echoing.lateness(n)
 	for i, r := range n.replicas {
 		report.Replicas[i] = r.logic.Report(n.time())
 		if n.info.Region != "" {

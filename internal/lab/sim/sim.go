@@ -88,6 +88,12 @@ func Run(seed uint64, options Options) Result {
 		w.result = first
 		first = w.play(w.rollingBack)
 	}
+	if first.Failure == nil && seed%asideEvery == firstAsideSeed && seed < asideSeeds {
+		w = newWorld(seed, asideStory, options)
+		w.tracef("the story of stepping aside begins")
+		w.result = first
+		first = w.play(w.steppingAside)
+	}
 	if first.Failure == nil && seed%128 == 29 {
 		w = newWorld(seed, 171, options)
 		w.tracef("the story of a disk that is mounted late begins")

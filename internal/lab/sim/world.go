@@ -25,7 +25,8 @@ type world struct {
 	chains    []*oracle
 	clients   clients
 	market    market
-	moves     *moves // nil unless chains split and merge
+	moves     *moves   // nil unless chains split and merge
+	echoing   *echoing // nil unless nodes step aside
 	nemesis   nemesis
 	// dayShift is how far every machine's time of day is ahead of the true time, beside its own error.
 	dayShift time.Duration

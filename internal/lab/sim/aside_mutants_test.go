@@ -1,0 +1,22 @@
+package sim
+
+func init() { edits = append(edits, asideEdits...) }
+
+// asideEdits break A1 to A8, for the story of stepping aside.
+var asideEdits = []edit{
+	{"A1 judge a stall beside the peers", "protocol/echo/judge.go", "stallOverNoise*peers.Worst)", "0*peers.Worst)"},
+	{"A1 judge a stall beside the peers", "protocol/echo/judge.go", "waited/2); quick {", "waited/2); quick || true {"},
+	{"A1 judge slow syncs beside the peers", "protocol/echo/judge.go", "w.limits.sync+slowerBy*peers.Sync", "w.limits.sync"},
+	{"A1 judge slow answers beside the peers", "protocol/echo/judge.go", "w.limits.turn+slowerBy*peers.Turn", "w.limits.turn"},
+	{"A1 count pauses", "protocol/echo/judge.go", "len(pauses) >= leastPauses", "len(pauses) > pauseRounds"},
+	{"A2 hear the late", "protocol/plan/next.go", "p.hearTheLate(s)", ""},
+	{"A4 keep three members", "protocol/plan/aside.go", "max(fewestDisks, c.safeSize(), c.binding().Quorum())", "1"},
+	{"A4 a region keeps its last member", "protocol/plan/aside.go", "!slices.ContainsFunc(kept, n.region.has)", "false"},
+	{"A4 two nodes are aside at most", "protocol/plan/aside.go", "(*node).isOut) < maxAside", "(*node).isOut) <= maxAside"},
+	{"A5 a head keeps its replies", "protocol/chain/views.go", "(!r.learning || a.Recovering)", "true"},
+	{"A7 return only once quick", "protocol/plan/quarantine.go", "later(n.heard.stalledAt, n.heard.lateAt)", "n.heard.stalledAt"},
+	{"A7 the term doubles", "protocol/plan/quarantine.go", "leases(int(1) << (strikes - 1))", "leases(1)"},
+	{"A7 keep its place", "protocol/plan/repair.go", " || c.expectsReturn()", ""},
+	{"A7 replace a node that stays late", "protocol/plan/aside.go", " && !c.passed(c.Vacated, asideGrace)", ""},
+	{"A8 even nothing out for a while", "protocol/plan/order.go", "!steady || p.hasSteppedAside(k.nodes, steadyAfter)", "!steady"},
+}
