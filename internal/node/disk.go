@@ -6,13 +6,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
-	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/store"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
@@ -28,7 +26,7 @@ const damagedFile = "DAMAGED"
 // then comes back empty and copies its chains afresh, which the protocol allows of any node at any time (C2).
 func (n *node) openStore() (err error) {
 	options := store.Options{Dir: n.Dir, FS: watchedFS{cmp.Or(n.FS, vfs.Default), &n.reads}, CacheBytes: n.CacheBytes, Feed: n.Feed, Logger: n.Logger,
-		Events: diskEvents{n}, AfterSync: n.afterSync}
+		Events: diskEvents{n}, AfterSync: func(entries int) { n.echoes.noteSync(entries); n.afterSync(entries) }}
 	note := filepath.Join(n.Dir, damagedFile)
 	damage, unmarked := os.ReadFile(note)
 	if unmarked != nil {
@@ -79,23 +77,6 @@ func (e diskEvents) Synced(id view.ChainID, ticket uint64) {
 		return
 	}
 	e.node.synced = append(e.node.synced, upcoming{replica: r, prospect: chain.Prospect{Ticket: ticket}})
-}
-
-// afterSync leaves the replicas' messages queued. They go out together, in rounds.afterSync.
-func (n *node) afterSync(entries int) {
-	n.echoes.noteSync(entries)
-	for group := range slices.Chunk(n.synced, peer.GroupSize) {
-		expect(group)
-		at := now()
-		for _, u := range group {
-			r, ticket := u.replica, u.prospect.Ticket
-			if !r.tryStep(func(logic *chain.Replica) { logic.Synced(at, ticket) }) {
-				r.post(func(logic *chain.Replica) { logic.Synced(now(), ticket) })
-			}
-		}
-	}
-	n.synced = n.synced[:0]
-	n.rounds.afterSync(entries)
 }
 
 func (e diskEvents) Failed(err error) { e.node.check(err) }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math/rand/v2"
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/record"
@@ -18,10 +19,18 @@ type Glance struct {
 	key   []byte
 	probe cache.Probe
 
-	record  record.Indexed
-	lookups int
+	item cache.Item
+	// indexed is made after many lookups in long parts, which a stream has.
+	indexed record.Indexed
+	walks   int
 	missed  bool
 	spare   []byte
+
+	// These are for a value in a blob, which Close copies once it has let go of the cache.
+	ref    blob.Ref
+	first  [1]byte
+	copyTo []byte
+	skip   int
 }
 
 // Aim points a glance at a key, which it keeps, and asks for the first of the memory that Open will read.
@@ -32,47 +41,111 @@ func (s *Store) Aim(g *Glance, c *Chain, id view.ChainID, key []byte) {
 	s.small.Aim(&g.probe, id, key)
 }
 
-// Fetch asks for the rest of that memory.
-func (g *Glance) Fetch() { g.probe.Fetch() }
+// Fetch asks for the key's record, or else only for what tells its type and finds its fields.
+func (g *Glance) Fetch(whole bool) {
+	if whole {
+		g.probe.Fetch()
+	} else {
+		g.probe.FetchHead()
+	}
+}
+
+// FetchField follows that, and asks for one field.
+func (g *Glance) FetchField(field []byte) { g.probe.FetchNear(field) }
 
 // Open reports whether the cache has the whole key. If so, Close must follow soon, since writes wait for it.
 func (g *Glance) Open() bool {
 	complete := g.chain.complete.Load()
 	g.spare = g.spare[:0]
-	cached, result := g.probe.View(&g.spare)
+	result := g.probe.View(&g.item, &g.spare)
 	if result == cache.Absent && complete {
-		cached = record.Empty
+		g.item, result = cache.EmptyItem, cache.Found
 	}
 	// An entry's keys change one by one. A reader who saw this one changed could find next that another has not.
-	if !record.Record(cached).IsWhole() || g.chain.midEntry.Load() {
+	if result != cache.Found || !g.item.IsRecord() || g.chain.midEntry.Load() {
 		g.probe.Done()
 		return false
 	}
-	g.record, g.lookups, g.missed = record.Indexed{Record: cached}, 0, false
+	g.walks, g.missed, g.indexed.Record = 0, false, nil
 	return true
 }
 
 // Close reports whether the glance had all that it was asked for. If not, what it showed is wrong.
 func (g *Glance) Close() (sufficed bool) {
+	if g.copyTo == nil {
+		g.probe.Done()
+		return !g.missed
+	}
+	blobs, to := g.chain.store.blobs, g.copyTo
+	pin := blobs.Pin(rand.Int()) // For as long as the cache has the reference, its file is not retired.
+	defer pin.Release()
+	g.spare = append(g.spare, g.ref...)
+	g.spare = append(g.spare, to[:g.skip]...)
 	g.probe.Done()
+	saved := g.spare[len(g.spare)-len(g.ref)-g.skip:]
+	read := blobs.TryRead(to, saved[:len(g.ref)])
+	copy(to, saved[len(g.ref):])
+	g.copyTo = nil
+	return read && !g.missed
+}
+
+// Value implements command.Stored.
+func (g *Glance) Value(field []byte) (start []byte, size int) {
+	switch stored, found := g.find(field); {
+	case !found:
+		return nil, -1
+	case blob.IsRef(stored):
+		g.ref = stored
+		g.first[0] = g.ref.FirstByte()
+		return g.first[:], g.ref.Size()
+	default:
+		return stored, len(stored)
+	}
+}
+
+// CopyLater implements command.Stored.
+func (g *Glance) CopyLater(to []byte, skip int) { g.copyTo, g.skip = to, skip }
+
+// owns reports whether a lookup is in the glance's own key, and may go on.
+func (g *Glance) owns(key []byte) bool {
+	g.missed = g.missed || !bytes.Equal(key, g.key)
 	return !g.missed
 }
 
-// use comes before each lookup, and reports whether that is in the glance's own key.
-func (g *Glance) use(key []byte) bool {
-	if g.lookups++; g.lookups == fewLookups {
-		g.record = record.Index(g.record.Record)
-	}
-	own := bytes.Equal(key, g.key)
-	g.missed = g.missed || !own
-	return own
-}
-
 func (g *Glance) stored(key, field []byte) ([]byte, bool) {
-	if !g.use(key) {
+	if !g.owns(key) {
 		return nil, false
 	}
-	return g.record.Value(field)
+	return g.find(field)
+}
+
+func (g *Glance) find(field []byte) ([]byte, bool) {
+	const longWalk = 2 << 10
+	fields, sound := g.item.Near(field)
+	if sound && len(fields) > longWalk {
+		if g.walks++; g.walks >= fewLookups {
+			fields, sound = g.from(field)
+		}
+	}
+	if !sound {
+		g.missed = true
+		return nil, false
+	}
+	return fields.Value(field)
+}
+
+// from returns the fields whose names are at least this one.
+func (g *Glance) from(field []byte) (fields record.Packed, sound bool) {
+	if g.walks < fewLookups {
+		fields, sound = g.item.From(field)
+	} else if whole, ok := g.item.Whole(); ok {
+		if g.indexed.Record == nil {
+			g.indexed = record.Index(whole)
+		}
+		fields, sound = g.indexed.From(field).Packed(), true
+	}
+	g.missed = g.missed || !sound
+	return fields, sound
 }
 
 // Get implements kv.Reader.
@@ -96,10 +169,12 @@ func (g *Glance) FirstByte(key, field []byte) (byte, bool) {
 
 // Fields implements kv.Reader.
 func (g *Glance) Fields(key, from []byte, yield func(field, value []byte) bool) {
-	if !g.use(key) {
+	if !g.owns(key) {
 		return
 	}
-	for field, stored := range g.record.From(from).Rest() {
+	g.walks++
+	fields, _ := g.from(from)
+	for field, stored := range fields.All {
 		if blob.IsRef(stored) {
 			g.missed = true
 			return
@@ -111,8 +186,8 @@ func (g *Glance) Fields(key, from []byte, yield func(field, value []byte) bool) 
 
 // Packed returns the fields that Fields would yield, unless some value may lie in a blob.
 func (g *Glance) Packed(key, from []byte) (record.Packed, bool) {
-	fields := g.record.From(from).Packed()
-	return fields, g.use(key) && !blob.MayHaveRef(fields)
+	fields, _ := g.from(from)
+	return fields, g.owns(key) && !blob.MayHaveRef(fields)
 }
 
 // Keys implements kv.Reader.

@@ -91,7 +91,7 @@ func (w *world) stallOneDisk() {
 	members := w.bootQuiet(7)
 	sick, lasts, before := oneOf(w, members[0], members[0], members[2], members[4]), oneOf(w, 2*time.Second, 4*time.Second), w.manager.state
 	if w.result.Seed < asideEvery {
-		sick = members[0] // for the mutant of A5
+		sick, lasts = members[0], 4*time.Second // for the mutants of A5 and A7
 	}
 	doubted := w.result.Reached[InDoubt]
 	w.result.Reached[InDoubt] = false
