@@ -154,6 +154,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} syncs so slowly that it holds up its chains."
           runbook: docs/runbook.md#picketdiskslow
+      - alert: PicketNodeLate
+        expr: avg_over_time(picket_node_late[10m]) > 0.1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is late beside its peers, and steps aside from its chains: {{ $labels.cause }}."
+          runbook: docs/runbook.md#picketnodelate
       - alert: PicketFeedShort
         expr: picket_feed_reach_seconds < 3600 and picket_feed_cut_short == 1
         for: 5m

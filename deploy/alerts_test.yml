@@ -26,6 +26,7 @@ tests:
       - {series: 'picket_disk_free_bytes{instance="n1"}', values: 50x60}
       - {series: 'picket_disk_size_bytes{instance="n1"}', values: 100x60}
       - {series: 'picket_disk_slow{instance="n1"}', values: 0x60}
+      - {series: 'picket_node_late{cause="slow disk",instance="n1"}', values: 0x60}
       - {series: 'picket_certificate_remaining_seconds{instance="n1"}', values: 31536000-60x60}
       - {series: 'picket_requests_total{kind="read",instance="n1"}', values: 0+6000x60}
       - {series: 'picket_errors_total{prefix="UNAVAILABLE",instance="n1"}', values: 0x9 50x50}
@@ -262,6 +263,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: n1}
             exp_annotations: {summary: "n1 syncs so slowly that it holds up its chains.", runbook: "docs/runbook.md#picketdiskslow"}
+
+  - name: a node is late for a second minute in ten
+    interval: 1m
+    input_series:
+      - {series: 'picket_node_late{cause="slow disk",instance="n1"}', values: 0x9 1 0 1}
+    alert_rule_test:
+      - {alertname: PicketNodeLate, eval_time: 11m}
+      - alertname: PicketNodeLate
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: n1, cause: slow disk}
+            exp_annotations: {summary: "n1 is late beside its peers, and steps aside from its chains: slow disk.", runbook: "docs/runbook.md#picketnodelate"}
 
   - name: a certificate has less than 30 days left
     interval: 1m

@@ -36,9 +36,6 @@ func measureCluster(out monitor.Metrics, s *control.Status) {
 		}
 		if node.Quarantine != nil {
 			quarantined++
-			if cause := node.Quarantine.Aside; cause != "" {
-				out.Flag("node_aside", "A node that has stepped aside from its chains because it was late, and the cause.", true, "node", node.Name, "cause", string(cause))
-			}
 		}
 	}
 	chains := map[plan.Health]float64{plan.Whole: 0, plan.Restoring: 0, plan.Starting: 0, plan.Unheard: 0, plan.Short: 0, plan.Changing: 0, plan.Down: 0, plan.Halted: 0}

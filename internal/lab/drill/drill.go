@@ -50,7 +50,7 @@ const (
 
 // All returns every drill.
 func All() []Drill {
-	return []Drill{moment, kill, pause, partition, survivor, takeover, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, rot, slow, stutter, lossy, cutLink, clock, overload, greedy, hotKey, sellOut, catchUp, repair, feed, grow, regions, chaos}
+	return []Drill{moment, kill, pause, partition, survivor, takeover, nodeDisk, managerDisk, blackout, fullDisk, flippedBits, rot, stalledDisk, lateNode, alike, slow, stutter, lossy, cutLink, clock, overload, greedy, hotKey, sellOut, catchUp, repair, feed, grow, regions, chaos}
 }
 
 // Find returns the drill of that name.

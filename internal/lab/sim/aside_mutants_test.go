@@ -4,7 +4,7 @@ func init() { edits = append(edits, asideEdits...) }
 
 // asideEdits break A1 to A8, for the story of stepping aside.
 var asideEdits = []edit{
-	{"A1 judge a stall beside the peers", "protocol/echo/judge.go", "stallOverNoise*peers.Worst)", "0*peers.Worst)"},
+	{"A1 judge a stall beside the peers", "protocol/echo/judge.go", "w.limits.stall, overNoise*peers.Worst)", "w.limits.stall, 0*peers.Worst)"},
 	{"A1 judge a stall beside the peers", "protocol/echo/judge.go", "waited/2); quick {", "waited/2); quick || true {"},
 	{"A1 judge slow syncs beside the peers", "protocol/echo/judge.go", "w.limits.sync+slowerBy*peers.Sync", "w.limits.sync"},
 	{"A1 judge slow answers beside the peers", "protocol/echo/judge.go", "w.limits.turn+slowerBy*peers.Turn", "w.limits.turn"},

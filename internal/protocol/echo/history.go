@@ -12,11 +12,13 @@ const (
 	recentRounds = 12
 )
 
-// round sums up a node's delays in one roundEvery. It is judged by its best figures, and sets the yardstick by its worst.
+// round sums up a node's delays in one roundEvery. The node is judged by its shortest sync, and tells its peers the mean.
 type round struct {
-	// synced says that a sync has ended. The shortest and the longest are less the time that their bytes may take.
-	synced                    bool
-	shortestSync, longestSync time.Duration
+	// syncs counts those that were seen to end. Their times are less what their bytes may take.
+	syncs                               int
+	shortestSync, longestSync, allSyncs time.Duration
+	// logged says that one was of entries, and no probe.
+	logged bool
 	// stood is the longest that a timer was late, while the process did little work.
 	stood time.Duration
 	// trip is the quickest answer, less distance. It is the last round's until answered is set.
@@ -31,10 +33,10 @@ func (r *round) next() round { return round{trip: r.trip} }
 func (r *round) noteSync(took, allowance time.Duration) {
 	r.worst = max(r.worst, took)
 	took = max(took-allowance, 0)
-	if !r.synced || took < r.shortestSync {
+	if r.syncs == 0 || took < r.shortestSync {
 		r.shortestSync = took
 	}
-	r.synced, r.longestSync = true, max(r.longestSync, took)
+	r.syncs, r.allSyncs, r.longestSync = r.syncs+1, r.allSyncs+took, max(r.longestSync, took)
 }
 
 func (r *round) noteTrip(trip time.Duration) {
@@ -58,7 +60,7 @@ func (h *history) add(r round) {
 	}
 	h.rounds = append(h.rounds, r)
 	h.pace.Turn, h.pace.Worst = quantile(h.turns(), 0.5), 0
-	h.pace.Sync = quantile(h.syncs(func(r round) time.Duration { return r.longestSync }), 0.5)
+	h.pace.Sync = quantile(h.syncs(func(r round) time.Duration { return r.allSyncs / time.Duration(r.syncs) }), 0.5)
 	for _, r := range h.rounds {
 		h.pace.Worst = max(h.pace.Worst, r.worst)
 	}
@@ -76,7 +78,7 @@ func (h *history) turns() (turns []time.Duration) {
 // syncs returns one figure for each of the last recentRounds that had a sync.
 func (h *history) syncs(figure func(round) time.Duration) (syncs []time.Duration) {
 	for _, r := range slices.Backward(h.rounds) {
-		if r.synced && len(syncs) < recentRounds {
+		if r.syncs > 0 && len(syncs) < recentRounds {
 			syncs = append(syncs, figure(r))
 		}
 	}

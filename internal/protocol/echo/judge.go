@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// A node is late only if it takes slowerBy times as long as its peers.
-	slowerBy = 4
+	// A node is slow only if it takes slowerBy times as long as its peers usually do.
+	// One delay counts as a stall or a pause only if it is overNoise times their worst.
+	slowerBy  = 4
+	overNoise = 2
 	// It judges nothing until it has worked for firstRounds, in which the peers have shown how noisy they are.
 	firstRounds = 48
 	// It keeps pausing if it has had leastPauses in its last pauseRounds.
@@ -59,7 +61,7 @@ func (w *Watch) judge(now Time) view.Lateness {
 	syncs := w.past.syncs(func(r round) time.Duration { return r.shortestSync })
 	sync, turn := quantile(syncs, share), quantile(w.past.turns(), share)
 	var late view.Lateness
-	switch pauses := w.pauses(max(w.limits.pause, slowerBy*peers.Worst)); {
+	switch pauses := w.pauses(max(w.limits.pause, overNoise*peers.Worst)); {
 	case len(syncs) == recentRounds && sync > w.limits.sync+slowerBy*peers.Sync:
 		late = view.Lateness{Cause: view.SlowDisk, Takes: sync, Peers: peers.Sync}
 	case turn > w.limits.turn+slowerBy*peers.Turn:
@@ -96,7 +98,7 @@ func (w *Watch) watchStall(now Time) (next Time) {
 	if holdsUp := w.disk.Backlog > 0 || now < w.trialUntil; !known || !holdsUp {
 		return now + w.limits.stall
 	}
-	if limit := max(w.limits.stall, stallOverNoise*peers.Worst) + allowance(w.disk.Backlog); waited < limit {
+	if limit := max(w.limits.stall, overNoise*peers.Worst) + allowance(w.disk.Backlog); waited < limit {
 		return now + min(limit-waited, w.limits.stall)
 	}
 	if took, quick := w.peersSyncedWithin(now, waited/2); quick {
@@ -110,9 +112,6 @@ func (w *Watch) watchStall(now Time) (next Time) {
 	}
 	return w.stallAsked + waited/3
 }
-
-// stallOverNoise is how many times longer than the peers' worst delay a sync has to take, to count as a stall.
-const stallOverNoise = 2
 
 // peersSyncedWithin reports whether most peers have begun and ended a sync in the last span, and how long that took at most.
 // Then whatever holds up this node's disk does not hold up theirs.

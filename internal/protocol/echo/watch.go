@@ -178,6 +178,7 @@ func (w *Watch) measure(now Time, disk Disk) {
 	if disk.Ended != w.disk.Ended {
 		w.round.noteSync(disk.Took, allowance(max(disk.Backlog, w.disk.Backlog)))
 	}
+	w.round.logged = w.round.logged || disk.Entries != w.disk.Entries
 	w.round.worst = max(w.round.worst, disk.Waiting)
 	w.cpu, w.disk = cpu, disk
 }
@@ -189,7 +190,7 @@ func (w *Watch) endRound(now Time) {
 	if w.roundEnds != 0 {
 		// The round that ends is left to the next judgment. By then the peers have told of a pause that they shared.
 		w.lasting = w.judge(now)
-		if !w.round.synced && w.disk.Waiting == 0 && now < w.trialUntil {
+		if !w.round.logged && w.disk.Waiting == 0 && now < w.trialUntil {
 			w.host.Probe()
 		}
 		w.past.add(w.round)

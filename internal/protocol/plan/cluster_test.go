@@ -42,6 +42,7 @@ type fakeNode struct {
 	diedAt              time.Time
 	dead, mute, leaving bool
 	slow, behind, busy  bool
+	late                view.Lateness
 	promised            bool // to members that a view leaves out, so that none opens with it (L3)
 	lossy, dropping     []string
 	findsSlow           []string // whatever the others find
@@ -176,7 +177,7 @@ func (c *cluster) report() {
 		}
 		report := &view.NodeReport{Node: n.info, Process: n.process, Stalls: n.stalls, Leaving: n.leaving, Busy: n.busy, Scanning: n.scanning, Lossy: n.lossy,
 			Ended: n.ended, Restored: n.restored, BeganEmpty: n.beganEmpty, Loading: n.loading, CopyTime: c.weight, Undecided: n.undecided}
-		report.Dropping, report.Formats = n.dropping, n.formats
+		report.Dropping, report.Formats, report.Late = n.dropping, n.formats, n.late
 		if report.Room = c.roomOf(n); !n.hungAt.IsZero() {
 			report.DiskStall, report.StallsInReads = c.now.Sub(n.hungAt).Truncate(time.Second), n.hungInReads
 		}

@@ -26,6 +26,8 @@ import (
 //	late NODE to NODE...         those find it slow, and no others do
 //	mute NODE...                 the leader no longer hears it
 //	slow|stop|add NODE...        stop asks to leave
+//	stall NODE...                it says that it is late
+//	zone NODE ZONE               it turns out to be there
 //	freeze|wake NODE...          it stands still, or goes on
 //	stutter NODE DURATION        it is frozen for 1.5 s in every 4
 //	hang|thaw NODE...            its disk stops answering, or answers again
@@ -164,6 +166,7 @@ func (c *cluster) do(verb string, args []string) {
 		clear(c.cuts)
 		for _, n := range c.nodes {
 			n.mute, n.slow, n.behind, n.lossy = false, false, false, nil
+			n.late = view.Lateness{}
 		}
 	case "log":
 		number, _ := strconv.Atoi(args[1])
@@ -186,6 +189,8 @@ func (c *cluster) do(verb string, args []string) {
 			c.doTo("restart", name)
 			c.do("run", []string{"3s"})
 		}
+	case "zone":
+		c.byName[args[0]].info.Zone = args[1]
 	case "lag":
 		c.byName[args[0]].lag = c.duration(args[1])
 	case "lost":
@@ -250,6 +255,8 @@ func (c *cluster) doTo(verb, name string) {
 		n.mute = true
 	case "slow":
 		n.slow = true
+	case "stall":
+		n.late = view.Lateness{Cause: view.StalledDisk, Takes: 20 * time.Millisecond, Peers: time.Millisecond}
 	case "promised":
 		n.promised = true
 	case "behind":
