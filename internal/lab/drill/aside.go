@@ -22,6 +22,7 @@ const learnsPace = 12 * time.Second
 var stalledDisk = Drill{
 	Name:    "stall",
 	Summary: "One disk after another stalls. Its node steps aside, no request fails, and it returns with no copy",
+	nodes:   9,
 	rate:    4000,
 	script: func(r *run) {
 		const lasts, wanted, most = 2 * time.Second, 3, 12

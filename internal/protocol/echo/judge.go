@@ -89,7 +89,7 @@ func (w *Watch) pauses(limit time.Duration) (pauses []time.Duration) {
 
 // watchStall follows the sync that is under way, and returns when to look at it again.
 func (w *Watch) watchStall(now Time) (next Time) {
-	waited := min(w.disk.Waiting, now-w.wokeAt)
+	waited := max(w.disk.Waiting-w.stoodInSync, 0)
 	if w.stall.Cause != "" && w.disk.Waiting >= w.stall.Takes { // It is the same sync.
 		return now + max(stalledLook, w.disk.Waiting/64)
 	}

@@ -17,7 +17,7 @@ const (
 	stalledLook = 2 * time.Millisecond
 	// slowestDisk is the least speed, in bytes a second, that is expected of a sound disk.
 	slowestDisk = 50 << 20
-	// A timer that is this late shows that the process stood still. A sync may then have ended unseen.
+	// A timer that is this late shows that the process stood still. A sync may have ended unseen meanwhile.
 	leastStandstill = 5 * time.Millisecond
 )
 
@@ -71,8 +71,8 @@ type Watch struct {
 	lookedAt, due Time
 	cpu           time.Duration
 	disk          Disk
-	// wokeAt is the end of the process's last standstill.
-	wokeAt Time
+	// stoodInSync is for how much of the sync under way the process has stood still.
+	stoodInSync time.Duration
 
 	// Rounds go on until workUntil. The node is on trial from when it is late, for as long as it is then a learner.
 	// Until trialUntil it probes its idle disk in each round, and has its peers do so, to have something to compare.
@@ -165,9 +165,12 @@ func (w *Watch) Look(now Time) (next Time) {
 // measure adds to the round what has happened since the last Look.
 func (w *Watch) measure(now Time, disk Disk) {
 	cpu := w.host.CPU()
+	if disk.Waiting <= now-w.lookedAt || disk.Ended != w.disk.Ended { // It is another sync, or none.
+		w.stoodInSync = 0
+	}
 	if late := now - w.due; w.roundEnds != 0 && late > 0 {
 		if late > leastStandstill {
-			w.wokeAt = now
+			w.stoodInSync += late
 		}
 		// A process that is behind with its own work is not sick. Taking it out would only pass that work to the next.
 		if working := 3*(cpu-w.cpu) > now-w.lookedAt; !working {

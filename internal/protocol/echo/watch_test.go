@@ -161,6 +161,16 @@ func TestAStallIsToldAtOnceAndTakenBack(t *testing.T) {
 	}
 }
 
+func TestAStallIsToldThoughTimersRunLate(t *testing.T) {
+	r := newRoom(8 * time.Second)
+	r.nodes[0].stall(time.Second)
+	for range 10 {
+		r.nodes[0].frozenUntil = r.nodes[0].due + 6*ms
+		r.run(r.nodes[0].frozenUntil + ms - r.now)
+	}
+	r.expect(t, "n0:[stalled disk]")
+}
+
 func TestAStallThatIsSharedIsNobodys(t *testing.T) {
 	r := newRoom(8 * time.Second)
 	for _, n := range r.nodes[1:] {
