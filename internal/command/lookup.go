@@ -15,7 +15,8 @@ type Lookup struct {
 	spec  *spec
 	slot  view.Slot
 	keys  [1][]byte // the kv key
-	field []byte    // the kv field of the first member that it names, if it is a row
+	field []byte    // the kv field of the member that it names, if it is a row of one member
+	whole bool      // it may look at any of the key's fields
 }
 
 // Stored is one key where it lies in memory.
@@ -36,8 +37,10 @@ func (l *Lookup) Parse(words [][]byte) bool {
 	}
 	slot, tag := view.SlotAndTagOf(words[1])
 	l.spec, l.slot, l.keys[0], l.field = s, slot, appendTaggedKey(l.keys[0][:0], slot, tag, words[1]), l.field[:0]
-	if len(words) > 2 && s.row != nil && len(words[2]) <= MaxKey {
-		l.field = appendMember(l.field, s.row.of, words[2])
+	r := s.row
+	l.whole = r == nil || r.of == typeString || r.fetch > oneMember
+	if !l.whole && len(words) > 2 && len(words[2]) <= MaxKey {
+		l.field = appendMember(l.field, r.of, words[2])
 	}
 	return true
 }
@@ -52,12 +55,7 @@ func (l *Lookup) Slot() view.Slot { return l.slot }
 func (l *Lookup) Keys() [][]byte { return l.keys[:] }
 
 // Needs says what the read will look at beside its key's own field: all of the key, or one field, or neither.
-func (l *Lookup) Needs() (whole bool, field []byte) {
-	if r := l.spec.row; r == nil || r.of == typeString || r.fetch == eachMember || r.fetch == allMembers {
-		return true, nil
-	}
-	return false, l.field
-}
+func (l *Lookup) Needs() (whole bool, field []byte) { return l.whole, l.field }
 
 // IsRow reports whether the words are a well-formed row, which a user may run who has these rights and keys.
 func (l *Lookup) IsRow(words [][]byte, rights Rights, keys *acl.Keys) bool {

@@ -38,6 +38,20 @@ func TestAQueuedReadKeepsItsWordsWhileTheInputMovesOn(t *testing.T) {
 	})
 }
 
+func TestTheShortPathGoesOnBehindAWriteAndADirtyRead(t *testing.T) { // P1
+	simulate(t, func(t *testing.T, c *cluster) {
+		client := c.connect("a").send("MSET {c}1 1 {c}2 2").want("+OK")
+		c.dirty(t)
+		client.send("GET {c}1", "GET b", "GET {c}2", "TXN f id 2 INCR f", "GET {c}1", "GET f", "STRLEN {c}2")
+		c.chains[0].wantWaiting(t, 3, 1)
+		if short := c.chains[0].shortReads.Load(); short != 4 {
+			t.Errorf("%d reads took the short path, want the 4 clean ones", short)
+		}
+		c.chains[0].commit()
+		client.want("$1 1", "$1 1", "$1 2", "*1 :1", "$1 1", "$1 1", ":1")
+	})
+}
+
 // blind is a replica at which no glance opens, so every read takes the general path.
 type blind struct{ backend.Replica }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // bind gives each FCALL of a request its library. A request that it cannot bind is returned as it was, and is refused further on.
-// It may wait, so the pipeline must have no gathered reads. The connection is not read meanwhile, so a call that
+// It may wait. The connection is not read meanwhile, so a call that
 // closely follows a refused one has had its wait in the socket, and gets no second.
 func (c *conn) bind(request pipeline.Request, noWait bool) (pipeline.Request, error) {
 	node := c.server.node

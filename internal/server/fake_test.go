@@ -207,6 +207,7 @@ type fakeChain struct {
 	view        atomic.Pointer[view.View]
 	unconfirm   atomic.Int32 // so many Confirms will fail
 	standsStill atomic.Bool
+	shortReads  atomic.Int32 // that have taken the short path
 	failingOver atomic.Bool
 	doubtsClock atomic.Bool  // for local reads
 	damaged     *atomic.Bool // shared with the copies that State makes
@@ -462,6 +463,9 @@ func (g *fakeGlance) Fetch(bool) {}
 func (g *fakeGlance) FetchField([]byte) {}
 
 func (g *fakeGlance) Value(field []byte) ([]byte, int) {
+	if len(field) == 0 {
+		g.replica.shortReads.Add(1)
+	}
 	if value, found := g.Get(g.key, field); found {
 		return value, len(value)
 	}

@@ -18,7 +18,13 @@ import (
 type Ahead struct {
 	chains  []aheadChain
 	effects []kv.Batch
-	probes  []cache.Probe
+	probes  []aheadProbe
+}
+
+// aheadProbe has the first field that its key's ops change.
+type aheadProbe struct {
+	cache.Probe
+	field []byte
 }
 
 type aheadChain struct {
@@ -74,7 +80,10 @@ func (a *Ahead) Fetch() {
 		c.fetchedUpTo.Store(uint64(c.upTo))
 	}
 	for i := range a.probes {
-		a.probes[i].Fetch()
+		a.probes[i].FetchHead()
+	}
+	for i := range a.probes {
+		a.probes[i].FetchNear(a.probes[i].field)
 	}
 	clear(a.effects)
 	clear(a.probes)
@@ -91,8 +100,8 @@ func (a *Ahead) aim(c *Chain, entries []kv.Batch) {
 				return
 			}
 			if engine.HasRecord(op.Key) && !bytes.Equal(op.Key, last) {
-				last, a.probes = op.Key, append(a.probes, cache.Probe{})
-				c.store.small.Aim(&a.probes[len(a.probes)-1], c.id, op.Key)
+				last, a.probes = op.Key, append(a.probes, aheadProbe{field: op.Field})
+				c.store.small.Aim(&a.probes[len(a.probes)-1].Probe, c.id, op.Key)
 			}
 		}
 	}

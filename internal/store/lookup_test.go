@@ -173,3 +173,30 @@ func TestALookupAnswersAsARequestDoesOrDeclines(t *testing.T) {
 		t.Errorf("it answered too few: %v, of which %d lay apart, and %d were of keys with deadlines", answered, apart, timed)
 	}
 }
+
+func TestALookupAllocatesNothing(t *testing.T) {
+	s := roomyStore(t, vfs.NewMem())
+	for seq, line := range []string{"SET save " + strings.Repeat("s", 5000), "HSET bag" + strings.Repeat(" item 1", 3)} {
+		e := entry(view.Seq(seq + 1))
+		e.Effects, _ = parsed(t, line).Execute(kv.NewMemory(), kv.Turn{Format: format.Known.Newest}, command.RESP2, nil)
+		s.commit(1, e)
+	}
+	var lookup command.Lookup
+	var g Glance
+	c, out := s.Chain(1), make([]byte, 0, 8<<10)
+	for _, line := range []string{"GET save", "GET absent", "HGET bag item", "HGETALL bag", "HMGET bag item other"} {
+		words := bytes.Fields([]byte(line))
+		if allocations := testing.AllocsPerRun(100, func() {
+			lookup.Parse(words)
+			s.Aim(&g, 1, lookup.Keys()[0])
+			if g.Attach(c); !g.Open() {
+				t.Fatalf("the key of %s is not at hand", line)
+			}
+			if _, ok := lookup.Answer(words, &g, nil, command.RESP2, cap(out), out); !g.Close() || !ok {
+				t.Fatalf("%s was declined", line)
+			}
+		}); allocations > 0 {
+			t.Errorf("%s takes %v allocations", line, allocations)
+		}
+	}
+}

@@ -30,8 +30,8 @@ func (c *Cache) NewBatch(chain view.ChainID) *Batch {
 func (b *Batch) Add(key, value []byte) {
 	b.copies = append(append(b.copies, key...), value...)
 	both := b.copies[len(b.copies)-len(key)-len(value):]
-	shard, name := b.cache.hash(b.chain, both[:len(key)])
-	b.byShard[shard] = append(b.byShard[shard], item{name, both[len(key):]})
+	shard, hash := b.cache.hash(b.chain, both[:len(key)])
+	b.byShard[shard] = append(b.byShard[shard], item{name{b.chain, both[:len(key)], hash}, both[len(key):]})
 }
 
 // Bytes is the size of the keys and values that have been added.

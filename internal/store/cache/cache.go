@@ -69,14 +69,14 @@ const (
 )
 
 func (c *Cache) locate(chain view.ChainID, key []byte) (*shard, name) {
-	shard, name := c.hash(chain, key)
-	return &c.shards[shard], name
+	shard, hash := c.hash(chain, key)
+	return &c.shards[shard], name{chain, key, hash}
 }
 
-func (c *Cache) hash(chain view.ChainID, key []byte) (shard int, _ name) {
+func (c *Cache) hash(chain view.ChainID, key []byte) (shard int, hash uint32) {
 	const golden = 0x9e3779b97f4a7c15 // spreads the chain over all bits
-	hash := hashOf(key) + uint64(chain)*golden
-	return int(hash) & (len(c.shards) - 1), name{chain, key, uint32(hash >> 32)}
+	both := hashOf(key) + uint64(chain)*golden
+	return int(both) & (len(c.shards) - 1), uint32(both >> 32)
 }
 
 // Get returns a copy of the value, for which it appends to the buffer. A key that is read is evicted later.

@@ -49,8 +49,9 @@ func (t *sharedTable) load() array {
 
 // Aim hashes the key, which it keeps, and asks for its slot.
 func (c *Cache) Aim(p *Probe, chain view.ChainID, key []byte) {
-	shard, name := c.hash(chain, key)
-	p.shard, p.name, p.arena, p.slots, p.slot, p.item = &c.shards[shard], name, c.arena, nil, nil, nil
+	shard, hash := c.hash(chain, key)
+	p.shard, p.chain, p.key, p.hash = &c.shards[shard], chain, key, hash
+	p.arena, p.slots, p.slot, p.item = c.arena, nil, nil, nil
 	prefetch.Line(p.shard)
 	if t := c.tables[shard].load(); len(t) > 0 {
 		at := int(uint64(p.hash)*uint64(len(t)*c.arena.pageSize.bytes()/slotBytes)>>32) * slotBytes
