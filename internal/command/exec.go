@@ -149,7 +149,7 @@ func (t *transaction) run(x *execution, p Protocol, out []byte) []byte {
 			return AppendNullArray(out, p)
 		}
 		// All that the draft can hold so far is the removal of what has just been found expired.
-		if !x.turn.Watches.Unchanged(t.watched[i], version) || x.draft.overlay.Touches(t.watched[i]) {
+		if !x.turn.Watches.Unchanged(t.watched[i], version) || x.draft.indexed().Touches(t.watched[i]) {
 			return AppendNullArray(out, p)
 		}
 	}

@@ -255,9 +255,19 @@ type request struct{ id, outcome []byte }
 // noteSpelling follows a receipt, whose key has only the bytes of a UUIDv7. If that was sent with capitals,
 // it puts its text in the entry for the feed, as the removal of something that was never there.
 func (x *execution) noteSpelling(receiptKey, id []byte) {
-	if receiptKey[0] == kv.SpaceTimed && bytes.ContainsAny(id, "ABCDEF") {
+	if receiptKey[0] == kv.SpaceTimed && hasCapitals(id) {
 		x.draft.add(kv.Op{Kind: kv.Delete, Key: spellingKey, Field: id})
 	}
+}
+
+// hasCapitals takes a UUID, whose other characters all have the bit of lower case.
+func hasCapitals(id []byte) bool {
+	const lowerCase = 0x20202020
+	all := uint32(lowerCase)
+	for ; len(id) >= 4; id = id[4:] {
+		all &= binary.LittleEndian.Uint32(id)
+	}
+	return all != lowerCase
 }
 
 // requestsIn finds the requests by the receipts that they left. Only an EXEC can have several.

@@ -33,7 +33,8 @@ func (x *execution) seesUndecided(r *Request) bool {
 	before := x.savepoint()
 	defer x.rollBack(before)
 	// Moving an alarm that rang early changes no user's data.
-	return !x.expireOverdue(r, x.turn.Latest()) || slices.ContainsFunc(x.draft.ops[before.ops:], removesData)
+	return !x.expireOverdue(r, x.turn.Latest()) ||
+		slices.ContainsFunc(x.draft.ops[before.ops:], func(op draftOp) bool { return removesData(x.draft.alone(&op)) })
 }
 
 func removesData(ops kv.Batch) bool {

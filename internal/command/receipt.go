@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/google/uuid"
 
@@ -199,17 +200,8 @@ func (r receipt) reply() result {
 // across an upgrade would get IDREUSED.
 func (r *Request) digestSteps(spell func(call) (name string, args [][]byte)) digest {
 	// Each write to a hash costs as much as a block of it, so short words are gathered first.
-	const shortWord = 128
-	hasher, pending := sha256.New(), make([]byte, 0, 1<<10)
-	add := func(word []byte) {
-		if len(word) <= shortWord && len(pending)+len(word) <= cap(pending) {
-			pending = append(pending, word...)
-			return
-		}
-		hasher.Write(pending)
-		hasher.Write(word)
-		pending = pending[:0]
-	}
+	var room [256]byte
+	hasher, pending := sha256.New(), room[:0]
 	for i := range r.txn.steps {
 		s := &r.txn.steps[i]
 		name, args := spell(s.call)
@@ -220,9 +212,15 @@ func (r *Request) digestSteps(spell func(call) (name string, args [][]byte)) dig
 		for _, arg := range args {
 			pending = binary.AppendUvarint(pending, uint64(len(arg)))
 		}
-		add(s.require.operand)
+		pending = append(pending, s.require.operand...)
 		for _, arg := range args {
-			add(arg)
+			if len(pending)+len(arg) <= len(room) {
+				pending = append(pending, arg...)
+				continue
+			}
+			hasher.Write(pending)
+			hasher.Write(arg)
+			pending = pending[:0]
 		}
 	}
 	hasher.Write(pending)
@@ -237,10 +235,23 @@ func appendReceiptKey(out []byte, slot view.Slot, id []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(append(out, kv.SpaceReceipt), uint16(slot)), id...)
 }
 
-func parseUUIDv7(id []byte) (uuid.UUID, bool) {
-	if len(id) != len("01234567-89ab-7def-8123-456789abcdef") { // ParseBytes takes other forms too.
+// parseUUIDv7 takes only the usual form, in either case: 01234567-89ab-7def-8123-456789abcdef
+func parseUUIDv7(id []byte) (parsed uuid.UUID, ok bool) {
+	if len(id) != 36 || id[8] != '-' || id[13] != '-' || id[18] != '-' || id[23] != '-' {
 		return uuid.Nil, false
 	}
-	parsed, err := uuid.ParseBytes(id)
-	return parsed, err == nil && parsed.Version() == 7 && parsed.Variant() == uuid.RFC4122
+	all := byte(0)
+	for i, at := range [...]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34} {
+		high, low := hexDigits[id[at]], hexDigits[id[at+1]]
+		parsed[i], all = high<<4|low, all|high|low
+	}
+	return parsed, all < 16 && parsed[6]>>4 == 7 && parsed[8]>>6 == 0b10
 }
+
+// hexDigits has each byte's value as a digit, or 0xff.
+var hexDigits = func() (values [256]byte) {
+	for c := range values {
+		values[c] = byte(strings.IndexByte("0123456789abcdef", lower(byte(c))))
+	}
+	return values
+}()

@@ -190,7 +190,8 @@ func (t *transfer) halfOf(name []byte) *half {
 }
 
 func (t *transfer) parseStep(number int, words [][]byte) error {
-	s, err := new(Request).parseStep(words) // only to learn its key
+	var s step
+	err := new(Request).parseStep(&s, words) // only to learn its key
 	if err != nil {
 		return err
 	}
@@ -201,7 +202,8 @@ func (t *transfer) parseStep(number int, words [][]byte) error {
 	if h == &t.home && s.write && s.name != "xadd" {
 		return errHomeWrite
 	}
-	s, err = h.parseStep(words)
+	s = step{}
+	err = h.parseStep(&s, words)
 	h.legs = append(h.legs, leg{number: number, step: s})
 	return err
 }

@@ -60,11 +60,12 @@ func (r *Request) parseTxn(args [][]byte) error {
 		if err != nil {
 			return inStep(number, err)
 		}
-		step, err := r.parseStep(first)
-		if err != nil {
+		r.txn.steps = append(r.txn.steps, step{})
+		s := &r.txn.steps[number-1]
+		if err := r.parseStep(s, first); err != nil {
 			return inStep(number, err)
 		}
-		r.txn.steps, words, erases = append(r.txn.steps, step), rest, erases || step.wholeTag
+		words, erases = rest, erases || s.wholeTag
 	}
 	r.body = &r.txn
 	r.txn.digest = r.digestSteps(call.asSent)
@@ -90,25 +91,25 @@ func cutStep(words [][]byte) (step, rest [][]byte, err error) {
 	return words[1 : 1+n], words[1+n:], nil
 }
 
-func (r *Request) parseStep(words [][]byte) (s step, err error) {
+func (r *Request) parseStep(s *step, words [][]byte) (err error) {
 	required := Is(words[0], "require")
 	if required {
 		if len(words) < 4 {
-			return s, WrongArity("require")
+			return WrongArity("require")
 		}
 		if s.require, err = parseCondition(words[1], words[2]); err != nil {
-			return s, err
+			return err
 		}
 		words = words[3:]
 	}
 	switch spec := lookupStep(words[0]); {
 	case required && (spec == nil || spec.write || spec.single == nil):
-		return s, fmt.Errorf("ERR REQUIRE needs a read command that returns one value, not '%s'", clip(words[0], 32))
+		return fmt.Errorf("ERR REQUIRE needs a read command that returns one value, not '%s'", clip(words[0], 32))
 	case spec == nil || spec.wholeTag && !spec.write:
-		return s, fmt.Errorf("ERR a step must be a command on keys, a script or REQUIRE, not '%s'", clip(words[0], 32))
+		return fmt.Errorf("ERR a step must be a command on keys, a script or REQUIRE, not '%s'", clip(words[0], 32))
 	default:
 		s.call, err = r.parseCall(spec, words[1:])
-		return s, err
+		return err
 	}
 }
 

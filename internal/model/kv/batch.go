@@ -30,12 +30,17 @@ type Op struct {
 type Batch []byte
 
 // Add appends a copy of op.
-func (b *Batch) Add(op Op) {
-	out := append(*b, byte(op.Kind))
-	for _, part := range [...][]byte{op.Key, op.Field, op.Value} {
-		out = append(binary.AppendUvarint(out, uint64(len(part))), part...)
-	}
-	*b = out
+func (b *Batch) Add(op Op) { b.AddAndLocate(op.Kind, op.Key, op.Field, op.Value) }
+
+// AddAndLocate is Add, and returns where in the batch the Op's parts start.
+func (b *Batch) AddAndLocate(kind Kind, key, field, value []byte) (keyAt, fieldAt, valueAt int) {
+	out := binary.AppendUvarint(append(*b, byte(kind)), uint64(len(key)))
+	keyAt = len(out)
+	out = binary.AppendUvarint(append(out, key...), uint64(len(field)))
+	fieldAt = len(out)
+	out = binary.AppendUvarint(append(out, field...), uint64(len(value)))
+	*b = append(out, value...)
+	return keyAt, fieldAt, len(out)
 }
 
 // Ops yields the batch's Ops, which point into the batch. It must be Valid.
@@ -57,6 +62,14 @@ func (b *Batch) Sign(signature string) {
 		return
 	}
 	*b = append(append(binary.AppendUvarint(append(*b, byte(signed)), uint64(len(signature))), signature...), 0, 0)
+}
+
+// SignatureSize is no less than what Sign adds.
+func SignatureSize(signature string) int {
+	if signature == "" {
+		return 0
+	}
+	return 1 + binary.MaxVarintLen32 + len(signature) + 2
 }
 
 // Signature returns what a Valid batch was signed with, or "".

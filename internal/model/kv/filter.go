@@ -7,9 +7,8 @@ import "encoding/binary"
 // It looks only at a key's ends, where users' keys have a hash and request IDs their random part.
 // A client who makes keys collide on purpose gains only that they are looked up.
 type keyFilter struct {
-	bits    [4]uint64
-	added   int
-	repeats bool // Some key may have been added twice.
+	bits  [4]uint64
+	added int
 }
 
 func placeInFilter(key []byte) (word int, bit uint64) {
@@ -26,7 +25,6 @@ func placeInFilter(key []byte) (word int, bit uint64) {
 
 func (f *keyFilter) add(key []byte) {
 	word, bit := placeInFilter(key)
-	f.repeats = f.repeats || f.bits[word]&bit != 0
 	f.bits[word] |= bit
 	f.added++
 }

@@ -219,11 +219,8 @@ func (o *Overlay) find(key []byte) number {
 	return o.newest(key, hashKey(key))
 }
 
-// Overwritten yields the Ops that later ones have made pointless, each with its entry, and whether a later one clears its key.
-func (o *Overlay) Overwritten(yield func(seq view.Seq, op Op, cleared bool)) {
-	if !o.filter.repeats {
-		return
-	}
+// Overwritten yields the entry of each Op that later ones have made pointless, and whether a later one clears its key.
+func (o *Overlay) Overwritten(yield func(seq view.Seq, cleared bool)) {
 	o.updateIndex()
 	for n := o.removed + 1; int(n) <= len(o.ops); n++ {
 		pending := o.op(n)
@@ -233,7 +230,7 @@ func (o *Overlay) Overwritten(yield func(seq view.Seq, op Op, cleared bool)) {
 		op := pending.encoded.First()
 		cleared := o.op(o.newest(op.Key, pending.keyHash)).cleared > n
 		if cleared || op.Kind != Clear && o.newestOfField(op.Key, op.Field, pending.fieldHash) != n {
-			yield(pending.seq, op, cleared)
+			yield(pending.seq, cleared)
 		}
 	}
 }
@@ -250,6 +247,6 @@ func (o *Overlay) Effort() (changes int) {
 // Over returns base with the overlay's entries applied. The Reader is valid
 // until the next call of Over.
 func (o *Overlay) Over(base Reader) Reader {
-	o.view, o.effort = overlaid{overlay: o, base: base}, 0
+	o.view = overlaid{overlay: o, base: base}
 	return &o.view
 }
