@@ -129,17 +129,22 @@ func (m *Mesh) FlushDue() bool {
 }
 
 // Hold sends all that is queued, and says whether to hold messages back from now on. While it is on, Flush
-// leaves entries, durable marks and commit points in their queues, unless an urgent message goes the same way.
+// leaves entries and durable marks in their queues, unless an urgent message goes the same way.
 func (m *Mesh) Hold(on bool) {
 	m.holding.Store(on)
+	m.FlushAll()
+}
+
+// FlushAll is Flush, and also sends what is held back.
+func (m *Mesh) FlushAll() {
 	m.urgent.flush()
 	m.patient.flush()
 }
 
 // mayWait reports whether a message is part of the steady flow of writes. Reads, leases and
-// changes of view wait for the other messages, so those are never held back.
+// changes of view wait for the other messages, so those are never held back. A commit is among them, since it makes keys clean.
 func mayWait(kind chain.Kind) bool {
-	return kind == chain.Append || kind == chain.Mark || kind == chain.Commit
+	return kind == chain.Append || kind == chain.Mark
 }
 
 // linkSet is a list of links to flush.
