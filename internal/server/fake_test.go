@@ -415,6 +415,8 @@ func (r *fakeReplica) State(keys ...[]byte) kv.Reading {
 	return (*fakeReading)(snapshot)
 }
 
+func (r *fakeReplica) Expect([][]byte) {}
+
 func (r *fakeReplica) Holds(keys [][]byte) bool {
 	state := r.Peek()
 	defer state.Close()

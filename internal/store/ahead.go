@@ -13,12 +13,17 @@ import (
 
 // Ahead asks for the memory that some entries of several chains will need when they are applied. It is only a hint.
 //
-// Applying is mostly waiting for memory: for the chain, then for each key's slot, and then for its item.
+// Applying is mostly waiting for memory: for the chain, then for each key's slot, for its item's head, and for a field's part.
 // Ahead takes each of those steps for all the entries together. The zero Ahead is empty.
 type Ahead struct {
 	chains  []aheadChain
 	effects []kv.Batch
-	probes  []cache.Probe
+	probes  []aheadProbe
+}
+
+type aheadProbe struct {
+	cache.Probe
+	field []byte
 }
 
 type aheadChain struct {
@@ -74,7 +79,10 @@ func (a *Ahead) Fetch() {
 		c.fetchedUpTo.Store(uint64(c.upTo))
 	}
 	for i := range a.probes {
-		a.probes[i].Fetch()
+		a.probes[i].FetchHead()
+	}
+	for i := range a.probes {
+		a.probes[i].FetchNear(a.probes[i].field)
 	}
 	clear(a.effects)
 	clear(a.probes)
@@ -90,9 +98,15 @@ func (a *Ahead) aim(c *Chain, entries []kv.Batch) {
 			if ops++; ops > maxOpsAhead {
 				return
 			}
-			if engine.HasRecord(op.Key) && !bytes.Equal(op.Key, last) {
-				last, a.probes = op.Key, append(a.probes, cache.Probe{})
-				c.store.small.Aim(&a.probes[len(a.probes)-1], c.id, op.Key)
+			if !engine.HasRecord(op.Key) {
+				continue
+			}
+			if !bytes.Equal(op.Key, last) {
+				last, a.probes = op.Key, append(a.probes, aheadProbe{})
+				c.store.small.Aim(&a.probes[len(a.probes)-1].Probe, c.id, op.Key)
+			}
+			if len(op.Field) > 0 {
+				a.probes[len(a.probes)-1].field = op.Field
 			}
 		}
 	}

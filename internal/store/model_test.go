@@ -191,11 +191,12 @@ func (m *model) Check(t *rapid.T) {
 	want := stateAfter(c.log[:c.applied])
 	for range 4 {
 		key, field := keyGen.Draw(t, "key"), nameGen.Draw(t, "field")
-		r := m.store.Chain(id).Read()
-		if got, want := probe(r, key, field), probe(want, key, field); !slices.Equal(got, want) {
-			t.Fatalf("%q at %q: got %.20q, want %.20q", key, field, got, want)
+		for _, r := range []kv.Reading{m.store.Chain(id).Underlay(), m.store.Chain(id).Read()} {
+			if got, want := probe(r, key, field), probe(want, key, field); !slices.Equal(got, want) {
+				t.Fatalf("%q at %q in a %T: got %.20q, want %.20q", key, field, r, got, want)
+			}
+			r.Close()
 		}
-		r.Close()
 	}
 	if backlog := m.store.Backlog(); backlog != 0 {
 		t.Fatalf("backlog is %d at rest", backlog)

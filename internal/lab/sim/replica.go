@@ -161,6 +161,8 @@ type reading struct{ *kv.Memory }
 func (reading) Err() error { return nil }
 func (reading) Close()     {}
 
+func (r *replica) Underlay() kv.Reading { return r.State() }
+
 func (r *replica) State() kv.Reading   { return reading{r.stored().open()} }
 func (r *replica) Overloaded() bool    { return r.disk.overloaded }
 func (r *replica) Warm() bool          { return true }

@@ -205,6 +205,8 @@ type reading struct{ *kv.Memory }
 func (reading) Err() error { return nil }
 func (reading) Close()     {}
 
+func (n *node) Underlay() kv.Reading { return n.State() }
+
 func (n *node) State() kv.Reading   { return reading{n.state} }
 func (n *node) Overloaded() bool    { return false }
 func (n *node) NearlyFull() bool    { return n.full }

@@ -55,6 +55,8 @@ type Host interface {
 	AppliedEntry(view.Seq) []kv.Entry
 	// State opens the applied state.
 	State() kv.Reading
+	// Underlay is State for a write, which reads it under the overlay. So each field may be as of an instant of its own.
+	Underlay() kv.Reading
 	// RunAside runs the write on the applied state, outside the Replica, and then calls Ran.
 	RunAside(*LongWrite)
 	// Overloaded reports whether the disk has more work queued than it should.

@@ -103,7 +103,7 @@ func (r *Replica) execute(w heldWrite) {
 		return
 	}
 	r.updateOverlay()
-	state, turn := r.host.State(), r.clientsTurn()
+	state, turn := r.host.Underlay(), r.clientsTurn()
 	effects := w.Execute(r.overlay.Over(state), turn)
 	if !finishReading(state) {
 		w.Done(ErrDamaged)

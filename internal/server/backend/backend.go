@@ -62,6 +62,8 @@ type Replica interface {
 	State(together ...[]byte) kv.Reading
 	// Peek is State for a caller that must not wait for the disk.
 	Peek(together ...[]byte) Peek
+	// Expect is a hint that Holds and Write will soon come for the keys. It takes no lock.
+	Expect(keys [][]byte)
 	// Holds reports whether the keys are most likely in memory, and asks for that memory.
 	Holds(keys [][]byte) bool
 	// Aim returns a glance at a user's key, and asks for its memory. It uses the spare one again, which may be nil.

@@ -103,24 +103,3 @@ func (p *Pipeline) sendToDisk(c *call) {
 		d.ahead <- c
 	}
 }
-
-// sendToHead gives a call to the local head, by way of a disk reader if its keys are not in memory.
-// The head runs one write at a time, under its lock, so a wait for the disk there would be everyone's.
-func (p *Pipeline) sendToHead(c *call) {
-	if !c.replica.Holds(c.Keys()) {
-		p.sendToDisk(c)
-	}
-	if l := c.lane; c.atDisk || len(l.unsent) > 0 {
-		l.unsent = append(l.unsent, c)
-	} else {
-		c.replica.Write(c)
-	}
-}
-
-func (l *slotLane) sendFetched() {
-	for len(l.unsent) > 0 && !l.unsent[0].atDisk {
-		c := l.unsent[0]
-		l.unsent = l.unsent[1:]
-		c.replica.Write(c)
-	}
-}

@@ -111,17 +111,15 @@ func (p *Probe) View(it *Item, spare *[]byte) Result {
 // Done ends a View.
 func (p *Probe) Done() { p.shard.mu.RUnlock() }
 
-// FetchLonger is Fetch, and reports whether the key seems to have a value of more than so many bytes.
+// SeemsLonger reports whether the key seems to have a value of more than so many bytes.
 // It checks neither the key nor the checksum, so it waits for the item only if the item's class does not tell.
-func (p *Probe) FetchLonger(bytes int) bool {
+func (p *Probe) SeemsLonger(bytes int) bool {
 	s := p.shard
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for at := s.home(p.hash); s.slots > 0 && !s.slot(at).free(); at = s.after(at) {
 		if slot := s.slot(at); slot.hash == p.hash && slot.chain() == p.chain {
-			item := s.inFirstPage(slot)
-			prefetch.Bytes(item[:min(len(item), maxPrefetchedBytes)])
-			return slot.class() > classOf(headerBytes+len(p.key)+bytes) || int(le.Uint16(item[lengthsAt+2:])) > bytes
+			return slot.class() > classOf(headerBytes+len(p.key)+bytes) || int(le.Uint16(s.inFirstPage(slot)[lengthsAt+2:])) > bytes
 		}
 	}
 	return false
