@@ -25,7 +25,8 @@ type world struct {
 	chains    []*oracle
 	clients   clients
 	market    market
-	moves     *moves // nil unless chains split and merge
+	moves     *moves   // nil unless chains split and merge
+	echoing   *echoing // nil unless nodes step aside
 	nemesis   nemesis
 	// dayShift is how far every machine's time of day is ahead of the true time, beside its own error.
 	dayShift time.Duration
@@ -36,6 +37,8 @@ type world struct {
 	relapsed bool
 	// forgetsGaps has the nodes told of no gap, as if the chains had restarted many times since.
 	forgetsGaps bool
+	// watched says that most crashes are of the process alone, and that its watcher proves them (L13).
+	watched bool
 	// pairsFrom is when promises may begin to stand.
 	pairsFrom time.Duration
 	work      work

@@ -41,7 +41,7 @@ type Options struct {
 	Deliver func(now chain.Time, from string, m *chain.Message)
 	// Expect, if set, is first shown each group of messages, so that it can fetch the memory that they will need.
 	Expect func([]chain.Message)
-	// DeliverSignals is Expect and Deliver for a group of signals. They may overtake the messages that came with them.
+	// DeliverSignals is Expect and Deliver for a group of signals.
 	DeliverSignals func(now chain.Time, from string, signals []chain.Signal)
 	// Refused says that nothing listens where a node should.
 	Refused func(node string)
@@ -78,7 +78,7 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 type links struct{ leases, probes, rest *link }
 
 func isLease(m *chain.Message) bool {
-	return m.Kind == chain.Ask || m.Kind == chain.Grant || m.IsForPair()
+	return m.Kind == chain.Ask || m.Kind == chain.Grant || m.IsForPair() || m.Kind == chain.Echo
 }
 
 // Send queues a message until the next Flush. It never blocks.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/protocol/question"
 	"github.com/tallow-arcade/picket/internal/protocol/timeofday"
 	"github.com/tallow-arcade/picket/internal/sys/invariants"
 )
@@ -158,8 +159,7 @@ type Replica struct {
 
 	// Entries and marks need the fields above. A sync or a commit needs these too. See PrefetchFields.
 	forCommits struct{}
-	standstill Standstill
-	answers
+	answers    question.Tail
 	reads
 	writes
 
@@ -170,6 +170,7 @@ type Replica struct {
 	// patience is how long a request may wait for a chain in trouble.
 	patience     Time
 	answersGiven uint64
+	standstill   Standstill
 	micros       micros
 	lastWant     want
 	leases
@@ -258,7 +259,7 @@ func (r *Replica) beat() {
 	r.renewLease()
 	r.repeatFlow()
 	r.lastWant = want{}
-	r.writtenOff = r.lastQuestion
+	r.asker.WriteOff()
 	r.repeatMajorityQuestion()
 	r.repeatFetch()
 	r.askWhoHolds()
@@ -333,7 +334,7 @@ func (r *Replica) fromMate(sender *mate, m *Message) {
 		r.learnCommit(m.Commit)
 	case Question:
 		if r.isTail() {
-			r.onQuestion(sender, m)
+			r.answers.Hear(r.now, sender.index, m.ID, m.Asked, int(m.Reads))
 		}
 	case Answer:
 		r.onAnswer(m)
@@ -379,6 +380,7 @@ func (r *Replica) flow() {
 		r.releaseReplies()
 	} else {
 		r.fetch()
+		r.followKeptReplies()
 	}
 	r.applyCommitted()
 	if r.readsMayMove {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/lineage"
+	"github.com/tallow-arcade/picket/internal/protocol/question"
 )
 
 // membership is a replica's place in its newest view.
@@ -88,6 +89,9 @@ func (r *Replica) Assign(now Time, a *view.Assignment) {
 	if a.View.Number == r.view.Number && a.Recovering && r.isMember() { // C3
 		r.enter(r.view, -1)
 	}
+	if a.View.Number == r.view.Number && !r.isMember() && (!r.learning || a.Recovering) { // R5
+		r.giveUpKeptReplies()
+	}
 	if r.answerWithheld && !r.mayFallBack() {
 		r.answerWithheld, r.majorityInFlight = false, false
 		r.repeatMajorityQuestion()
@@ -126,6 +130,7 @@ func (r *Replica) adopt(v *view.View) {
 func (r *Replica) enter(v *view.View, place int) {
 	wasHead, since, wasProvisional := r.isHead(), r.since(), r.view.Provisional
 	leaving := r.isMember() && place < 0
+	cutOff := leaving && !r.hasLease()
 	r.view, r.place, r.marker = v, place, 0
 	r.publishSlots()
 	r.meetMates()
@@ -141,14 +146,16 @@ func (r *Replica) enter(v *view.View, place int) {
 		r.restartReads() // R5
 	}
 	r.undone = r.failReplies(r.undone, never)
+	if cutOff { // R5. One that still has its lease may be stepping aside (A5).
+		r.giveUpKeptReplies()
+	}
 	if leaving {
-		r.owed = r.failReplies(r.owed, never) // R5
 		r.retire()
 	}
 	if r.isHead() != wasHead {
 		r.changeHead()
 	}
-	r.answers, r.level = answers{}, false
+	r.answers, r.level = question.NewTail(r.standstill), false
 	r.forgetAnswers()
 	if r.isShort() {
 		r.firstMajorityQuestion = r.lastMajorityQuestion + 1
