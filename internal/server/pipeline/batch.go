@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/command/acl"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
@@ -17,8 +18,8 @@ import (
 // of a batch take each step together:
 //
 //  1. Each asks for its key's place in the cache's table, and for its gate.
-//  2. Each asks for its item.
-//  3. Each common read is admitted, and answered from where its item lies, straight into the output.
+//  2. A few reads before its turn, each asks for its item, and then for the part that has its field.
+//  3. Each read of one key is admitted, and answered from where its item lies, straight into the output.
 //  4. One reading of the clock confirms them all (R1).
 //
 // Any other request, and a read that is dirty or unusual, is handed to the connection in its turn, and the batch goes on
@@ -27,8 +28,11 @@ import (
 type Batch struct {
 	input       *resp.RequestReader
 	next, count int
-	words       [][]byte
-	requests    [maxBatch]request
+	// Memory has been asked for on behalf of so many requests.
+	itemsAsked, fieldsAsked int
+	words                   [][]byte
+	requests                [maxBatch]request
+	scratch                 command.Scratch
 }
 
 // request is one of a Batch.
@@ -39,6 +43,7 @@ type request struct {
 	// The rest is for a read.
 	replica backend.Replica // nil if the batch cannot answer it
 	own     [][]byte        // its words, without those that another node puts first
+	chain   view.ChainID
 	laneKey uint64
 	lookup  command.Lookup
 	glance  backend.Glance
@@ -73,7 +78,7 @@ func (b *Batch) Close() {
 func (b *Batch) empty() {
 	clear(b.words)
 	b.requests[0].words, b.requests[0].own = nil, nil // They may be the reader's own list.
-	b.next, b.count, b.words = 0, 0, b.words[:0]
+	b.next, b.count, b.itemsAsked, b.fieldsAsked, b.words = 0, 0, 0, 0, b.words[:0]
 }
 
 // Take consumes the next request, and returns its words. They are valid until the next LookAhead.
@@ -91,13 +96,14 @@ func (p *Pipeline) LookAhead(b *Batch) (found bool, err error) {
 		return true, nil
 	}
 	b.empty()
+	m := p.node.Map()
 	// A connection that only writes is often held up, and gains nothing from a look past its first request.
-	for at := 0; b.count < maxBatch && (b.count != 1 || b.requests[0].replica != nil); {
+	for at := 0; b.count < maxBatch && (b.count != 1 || b.requests[0].own != nil); {
 		words, size := b.input.Peek(at, b.words)
 		if size == 0 {
 			break
 		}
-		p.add(b, words[len(b.words):len(words):len(words)], size)
+		p.add(b, m, words[len(b.words):len(words):len(words)], size)
 		b.words, at = words, at+size
 	}
 	if b.count == 0 {
@@ -105,43 +111,56 @@ func (p *Pipeline) LookAhead(b *Batch) (found bool, err error) {
 		if words == nil {
 			return false, err
 		}
-		p.add(b, words, 0)
+		p.add(b, m, words, 0)
 	}
-	for i := range b.count {
-		if r := &b.requests[i]; r.replica != nil {
+	p.findReplicas(b.requests[:b.count])
+	return true, nil
+}
+
+// add parses a request as far as the key that it reads, if any, and asks for that key's place in the cache.
+func (p *Pipeline) add(b *Batch, m *view.Map, words [][]byte, size int) {
+	r, client := &b.requests[b.count], uint64(0)
+	b.count++
+	r.words, r.size, r.own, r.replica = words, size, nil, nil
+	if p.conn.FromNode {
+		words, client = p.forwarded(words)
+	}
+	if words != nil && len(words) <= resp.FewWords && m != nil && len(m.Chains) > 0 && r.lookup.Parse(words) {
+		r.own, r.chain, r.laneKey = words, m.ChainOf(r.lookup.Slot()), laneKey(client, r.lookup.Slot())
+		r.glance = p.node.Aim(r.glance, r.chain, r.lookup.Keys()[0])
+	}
+}
+
+// findReplicas has two short loops, so that the waits of each overlap.
+func (p *Pipeline) findReplicas(requests []request) {
+	for i := range requests {
+		if r := &requests[i]; r.own != nil {
+			r.replica = p.node.Replica(r.chain)
+		}
+	}
+	for i := range requests {
+		if r := &requests[i]; r.replica != nil {
+			r.replica.Attach(r.glance)
+		}
+	}
+}
+
+// fetchFor asks for the items of the reads that come soon after one. Asking for all at once would stall the processor,
+// which can have only a dozen misses open, and would leave the memory idle while the reads run.
+func (b *Batch) fetchFor(present int) {
+	const itemsAhead, fieldsAhead = 6, 3
+	for ; b.itemsAsked < min(present+itemsAhead, b.count); b.itemsAsked++ {
+		if r := &b.requests[b.itemsAsked]; r.replica != nil {
 			whole, _ := r.lookup.Needs()
 			r.glance.Fetch(whole)
 		}
 	}
-	for i := range b.count {
-		if r := &b.requests[i]; r.replica != nil {
+	for ; b.fieldsAsked < min(present+fieldsAhead, b.count); b.fieldsAsked++ {
+		if r := &b.requests[b.fieldsAsked]; r.replica != nil {
 			if _, field := r.lookup.Needs(); len(field) > 0 {
 				r.glance.FetchField(field)
 			}
 		}
-	}
-	return true, nil
-}
-
-func (p *Pipeline) add(b *Batch, words [][]byte, size int) {
-	r, client := &b.requests[b.count], uint64(0)
-	b.count++
-	r.words, r.size, r.replica = words, size, nil
-	if p.conn.FromNode {
-		if words, client = p.forwarded(words); words == nil {
-			return
-		}
-	}
-	if len(words) > resp.FewWords || !r.lookup.Parse(words) {
-		return
-	}
-	id, mapped := p.node.ChainOf(r.lookup.Slot())
-	if !mapped {
-		return
-	}
-	if r.replica = p.node.Replica(id); r.replica != nil {
-		r.own, r.laneKey = words, laneKey(client, r.lookup.Slot())
-		r.glance = r.replica.Aim(r.glance, r.lookup.Keys()[0])
 	}
 }
 
@@ -160,20 +179,21 @@ func (p *Pipeline) forwarded(words [][]byte) (own [][]byte, client uint64) {
 type Terms struct {
 	Protocol command.Protocol
 	Rights   command.Rights // none, if its reads must take the general path
-	Keys     *acl.Keys
+	User     *acl.User
 }
 
 // AnswerReads answers and consumes as many of the batch's next requests as it can, and returns their number.
 func (p *Pipeline) AnswerReads(b *Batch, terms Terms) int {
 	reads := b.requests[b.next:b.count]
-	if reads[0].replica == nil {
+	if reads[0].replica == nil || terms.Rights == 0 {
 		return 0
 	}
 	out := p.destination()
 	start, count := out.Len(), 0
 	for ; count < len(reads) && out.Len()-start < maxUnconfirmed; count++ {
+		b.fetchFor(b.next + count)
 		r := &reads[count]
-		reply, ok := p.answer(r, &terms, p.number+uint64(count), out.AvailableBuffer())
+		reply, ok := p.answer(b, r, &terms, p.number+uint64(count), out.AvailableBuffer())
 		if !ok {
 			r.replica = nil
 			break
@@ -205,14 +225,18 @@ func (p *Pipeline) AnswerReads(b *Batch, terms Terms) int {
 		p.conn.Counters.Reads.Add(uint64(count))
 	}
 	p.number += uint64(count)
-	p.work += count + consumed>>8
+	p.work += count + consumed>>7
 	p.added(end - start)
 	return count
 }
 
-// answer appends the reply to a common read that is clean and in memory. It counts once the read's ticket is confirmed.
-func (p *Pipeline) answer(r *request, terms *Terms, number uint64, out []byte) (_ []byte, ok bool) {
-	if r.replica == nil || !r.lookup.IsRow(r.own, terms.Rights, terms.Keys) || p.hasLane(r.laneKey) {
+// answer appends the reply to a read of one key that is clean and in memory. It counts once the read's ticket is confirmed.
+func (p *Pipeline) answer(b *Batch, r *request, terms *Terms, number uint64, out []byte) (_ []byte, ok bool) {
+	if r.replica == nil || p.hasLane(r.laneKey) {
+		return nil, false
+	}
+	isRow := r.lookup.IsRow(r.own, terms.Rights, terms.User.Keys())
+	if !isRow && !r.lookup.MayRun(r.own) {
 		return nil, false
 	}
 	if r.ticket, ok = p.admitAtOnce(r.replica, r.lookup.Keys(), r.lookup.Slot()); !ok {
@@ -222,7 +246,11 @@ func (p *Pipeline) answer(r *request, terms *Terms, number uint64, out []byte) (
 	if !r.glance.Open() {
 		return nil, false
 	}
-	out, ok = r.lookup.Answer(r.own, r.glance, r.replica, terms.Protocol, resp.Small, p.label(out, number))
+	if out = p.label(out, number); isRow {
+		out, ok = r.lookup.Answer(r.own, r.glance, r.replica, terms.Protocol, resp.Small, out)
+	} else {
+		out, ok = r.lookup.Run(&b.scratch, r.own, terms.User, r.glance, r.replica, terms.Protocol, resp.Small, out)
+	}
 	return out, r.glance.Close() && ok
 }
 
