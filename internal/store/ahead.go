@@ -13,7 +13,7 @@ import (
 
 // Ahead asks for the memory that some entries of several chains will need when they are applied. It is only a hint.
 //
-// Applying is mostly waiting for memory: for the chain, then for each key's slot, and then for its item.
+// Applying is mostly waiting for memory: for the chain, then for each key's slot, for its item's head, and for a field's part.
 // Ahead takes each of those steps for all the entries together. The zero Ahead is empty.
 type Ahead struct {
 	chains  []aheadChain
@@ -21,7 +21,6 @@ type Ahead struct {
 	probes  []aheadProbe
 }
 
-// aheadProbe has the first field that its key's ops change.
 type aheadProbe struct {
 	cache.Probe
 	field []byte
@@ -99,9 +98,15 @@ func (a *Ahead) aim(c *Chain, entries []kv.Batch) {
 			if ops++; ops > maxOpsAhead {
 				return
 			}
-			if engine.HasRecord(op.Key) && !bytes.Equal(op.Key, last) {
-				last, a.probes = op.Key, append(a.probes, aheadProbe{field: op.Field})
+			if !engine.HasRecord(op.Key) {
+				continue
+			}
+			if !bytes.Equal(op.Key, last) {
+				last, a.probes = op.Key, append(a.probes, aheadProbe{})
 				c.store.small.Aim(&a.probes[len(a.probes)-1].Probe, c.id, op.Key)
+			}
+			if len(op.Field) > 0 {
+				a.probes[len(a.probes)-1].field = op.Field
 			}
 		}
 	}
