@@ -39,7 +39,7 @@ func newDiskPool(node *backend.Node, store Store) *diskPool {
 		d.running.Go(func() {
 			for c := range d.pieces {
 				c.readPiece()
-				c.scriptTurn.Release()
+				c.pieces.scriptTurn.Release()
 				c.Done(nil)
 			}
 		})
@@ -95,13 +95,13 @@ func (d *diskPool) mate(node string) *promptness {
 // It keeps its turn only while it waits for memory, and never while it waits for its client or another node.
 func (p *Pipeline) roomForPiece(c *call) bool {
 	memory := p.shared.Budget.Replies
-	if c.stream != nil || !c.request.HasScript() {
+	if c.pieces.stream != nil || !c.request.HasScript() {
 		return !p.pausing(c.lane) && p.makeRoom(c, memory)
 	}
 	turns, _ := p.shared.disk.scriptTurns.LoadOrStore(c.request.User().Name(), wait.NewSemaphore(scriptMakers))
 	if p.pausing(c.lane) || !p.placeReply(c) {
-		c.scriptTurn.Release()
-	} else if p.claim(c, &c.scriptTurn, turns.(*wait.Semaphore), 1) {
+		c.pieces.scriptTurn.Release()
+	} else if p.claim(c, &c.pieces.scriptTurn, turns.(*wait.Semaphore), 1) {
 		return p.claim(c, &c.claim, memory, c.room)
 	}
 	c.claim.Release()
@@ -111,11 +111,11 @@ func (p *Pipeline) roomForPiece(c *call) bool {
 func (p *Pipeline) sendToDisk(c *call) {
 	c.atDisk = true
 	p.resume(c)
-	if c.reading && c.step == readDisk {
+	if c.reading && c.read.step == readDisk {
 		p.conn.Counters.FromDisk.Add(1)
 	}
 	switch d := p.shared.disk; {
-	case c.reading && c.step != readDisk:
+	case c.reading && c.read.step != readDisk:
 		d.pieces <- c
 	case c.reading && !c.replica.Holds(c.Keys()):
 		d.forMisses.add(c, c == p.front, p.now)

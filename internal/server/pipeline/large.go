@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/server/lane"
 	"github.com/tallow-arcade/picket/internal/server/resp"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
@@ -36,6 +37,20 @@ const (
 	maxBrief = 8 << 20
 )
 
+// pieces is the state of a call whose reply may come in several, from a stream here or from another node.
+type pieces struct {
+	// While the call is in flight, these belong to the piece maker or the link that has it.
+	stream *stream
+	far    *forward.Paused
+	length length // of its stream
+	keeps  int    // what that keeps besides restingSize
+
+	open       *wait.Claim // for a stream, which takes it over once it has begun
+	scriptTurn *wait.Claim // see roomForPiece
+	begun      bool        // A piece has been sent.
+	sent       int         // the bytes of all such pieces
+}
+
 // A firstPiece has room for most large replies. Growing a buffer for each, and collecting it, took a fifth of their time.
 type firstPiece [command.MaxValue + resp.Small]byte
 
@@ -55,34 +70,34 @@ func (c *call) Spill([]byte) bool { return c.MayTakeLong() }
 func (c *call) IsFar() bool       { return false }
 
 func (c *call) MayTakeLong() bool {
-	c.outgrown = true
+	c.read.outgrown = true
 	return false
 }
 
 // readPiece takes a streamed read one piece further.
 // Each piece takes its own turn at the memory for replies, so a slow client holds up others for one piece at most.
 func (c *call) readPiece() {
-	if c.stream == nil {
-		c.stream = newStream(c)
-		c.request.SpillTo(c.stream)
+	if c.pieces.stream == nil {
+		c.pieces.stream = newStream(c)
+		c.request.SpillTo(c.pieces.stream)
 	}
-	next := c.stream.take()
-	c.reply, c.step = next.data, next.step
+	next := c.pieces.stream.take()
+	c.reply, c.read.step = next.data, next.step
 	switch {
-	case c.begun:
-	case c.step != sendPiece:
+	case c.pieces.begun:
+	case c.read.step != sendPiece:
 		c.endLarge()
-	case c.open == nil: // A claim that has waited its turn would lose that by asking for more.
-		c.length, c.keeps = c.stream.length, int(c.stream.kept.Load())
+	case c.pieces.open == nil: // A claim that has waited its turn would lose that by asking for more.
+		c.pieces.length, c.pieces.keeps = c.pieces.stream.length, int(c.pieces.stream.kept.Load())
 		if c.request.KeepsResult() { // Measuring it would not shorten its wait.
-			c.length = madeWhole
+			c.pieces.length = madeWhole
 		}
 	}
 }
 
 // partFor returns the part of the budget for a call's stream.
 func (p *Pipeline) partFor(c *call) *wait.Semaphore {
-	switch c.length {
+	switch c.pieces.length {
 	case madeWhole:
 		return p.shared.Budget.Results
 	case brief:
@@ -94,20 +109,20 @@ func (p *Pipeline) partFor(c *call) *wait.Semaphore {
 // keepOpen gets a read whose reply has turned out to need more pieces the memory that it keeps between them.
 // It must not hold its piece while it waits for other streams to end, so then it starts again when they have.
 func (p *Pipeline) keepOpen(c *call) bool {
-	if c.begun || p.claim(c, &c.open, p.partFor(c), restingSize+c.keeps) {
+	if c.pieces.begun || p.claim(c, &c.pieces.open, p.partFor(c), restingSize+c.pieces.keeps) {
 		return true
 	}
-	if c.length == unmeasured {
-		c.open.Release()
-		c.open, c.length = nil, toBeMeasured
+	if c.pieces.length == unmeasured {
+		c.pieces.open.Release()
+		c.pieces.open, c.pieces.length = nil, toBeMeasured
 		p.conn.Task.Wake()
 	}
 	c.endLarge()
 	c.claim.Release()
-	c.reply, c.step = nil, readLarge // The read that was stopped has called itself torn.
+	c.reply, c.read.step = nil, readLarge // The read that was stopped has called itself torn.
 
 	// Nor must it hold the room that another node has set aside, which the open streams need too.
-	if c.credit > resp.Small {
+	if c.sender.credit > resp.Small {
 		c.room = resp.Small
 		p.askForCredit(c)
 	}
@@ -119,35 +134,35 @@ func (p *Pipeline) sendPiece(c *call) {
 	if p.conn.FromNode {
 		p.pause(c)
 		p.sendBulk(c.reply)
-	} else if c.edit != nil {
-		p.send(c.edit(c.reply))
+	} else if c.options.Edit != nil {
+		p.send(c.options.Edit(c.reply))
 	} else {
 		p.send(c.reply)
 	}
 	p.endClaim(c.claim, len(c.reply))
-	c.sent += len(c.reply)
+	c.pieces.sent += len(c.reply)
 	c.freeReply()
-	if s := c.stream; s != nil && !c.begun {
-		s.openedAt, s.part, s.claim = time.Now(), p.partFor(c), c.open
-		c.open = nil
+	if s := c.pieces.stream; s != nil && !c.pieces.begun {
+		s.openedAt, s.part, s.claim = time.Now(), p.partFor(c), c.pieces.open
+		c.pieces.open = nil
 		p.shared.spooler.add(s)
 	}
-	c.claim, c.begun = nil, true
+	c.claim, c.pieces.begun = nil, true
 }
 
 // endLarge frees what a call has held for a large reply, but for its claim.
 func (c *call) endLarge() {
-	if c.stream != nil && c.begun {
-		c.pipeline.shared.spooler.remove(c.stream)
-	} else if c.stream != nil {
-		c.stream.close()
+	if c.pieces.stream != nil && c.pieces.begun {
+		c.pipeline.shared.spooler.remove(c.pieces.stream)
+	} else if c.pieces.stream != nil {
+		c.pieces.stream.close()
 		c.request.SpillTo(c)
 	}
-	if c.far != nil {
-		c.far.Drop()
+	if c.pieces.far != nil {
+		c.pieces.far.Drop()
 	}
-	c.stream, c.far = nil, nil
-	c.scriptTurn.Release()
+	c.pieces.stream, c.pieces.far = nil, nil
+	c.pieces.scriptTurn.Release()
 }
 
 // relay is the forwarding node's side of a paused call. It passes on the piece
@@ -165,8 +180,8 @@ func (p *Pipeline) relay(c *call) bool {
 		return false
 	}
 	p.resume(c)
-	far := c.far
-	c.far = nil
+	far := c.pieces.far
+	c.pieces.far = nil
 	far.Resume()
 	return true
 }

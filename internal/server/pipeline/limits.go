@@ -114,7 +114,7 @@ func (p *Pipeline) makeRoom(c *call, memory *wait.Semaphore) bool {
 // placeReply is the part of makeRoom that depends on the call's own connection.
 func (p *Pipeline) placeReply(c *call) bool {
 	switch {
-	case p.conn.FromNode && c.room > c.credit:
+	case p.conn.FromNode && c.room > c.sender.credit:
 		p.askForCredit(c)
 		return false
 	case p.conn.FromNode: // Its own node has set the room aside.
@@ -143,14 +143,14 @@ func (p *Pipeline) claim(c *call, claim **wait.Claim, memory *wait.Semaphore, by
 
 // takeTurn counts a write as under way, or else blocks its lane and returns false.
 func (p *Pipeline) takeTurn(c *call) bool {
-	if c.cost > 0 || p.conn.FromNode {
+	if c.write.cost > 0 || p.conn.FromNode {
 		return true
 	}
 	cost := c.requestSize()
-	c.alone = p.writer.IsLight(cost) && c == p.front
+	c.write.alone = p.writer.IsLight(cost) && c == p.front
 	ok, retryAt := p.writer.Begin(cost, c == p.front, p.now)
 	if ok {
-		c.cost = cost
+		c.write.cost = cost
 		return true
 	}
 	if retryAt != 0 {
@@ -162,13 +162,13 @@ func (p *Pipeline) takeTurn(c *call) bool {
 }
 
 func (p *Pipeline) endTurn(c *call) {
-	if c.cost == 0 {
+	if c.write.cost == 0 {
 		return
 	}
 	took := p.now - c.started
-	write := throttle.Write{Bytes: c.cost, Took: took, Queued: took, Alone: c.alone && c == p.back, Forwarded: c.lane.Route() != nil}
-	if state := c.State(); state != lane.Held && state != lane.Running && c.ran {
-		write.Queued = c.ranAt - c.started
+	write := throttle.Write{Bytes: c.write.cost, Took: took, Queued: took, Alone: c.write.alone && c == p.back, Forwarded: c.lane.Route() != nil}
+	if state := c.State(); state != lane.Held && state != lane.Running && c.write.ran {
+		write.Queued = c.write.ranAt - c.started
 	}
 	write.Timing = p.node.Timing()
 	p.writer.End(write, p.now)

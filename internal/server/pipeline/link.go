@@ -32,7 +32,7 @@ func (p *Pipeline) TakeNote(words [][]byte) [][]byte {
 		p.send([]byte(forward.Pong))
 	case note.Kind == forward.Resume && c != nil:
 		delete(p.paused, c.number)
-		c.credit = c.room
+		c.sender.credit = c.room
 		p.advanceLane(c.lane)
 	case note.Kind == forward.Drop && c != nil:
 		p.drop(c.lane)
@@ -47,11 +47,11 @@ func (p *Pipeline) tellPatience(c *call) {
 		return
 	}
 	const every = forward.PingEvery / 2 // So the link never falls silent while this node runs.
-	if p.now >= max(c.started, c.toldAt)+every {
-		c.toldAt = p.now
+	if p.now >= max(c.started, c.sender.toldAt)+every {
+		c.sender.toldAt = p.now
 		p.send(forward.AppendPatience(nil, c.number, max(c.started+p.node.Timing().Patience()-p.now, c.replica.Status().Patience)))
 	}
-	p.wakeBy(max(c.started, c.toldAt) + every)
+	p.wakeBy(max(c.started, c.sender.toldAt) + every)
 }
 
 // askForCredit waits until the call is the first of its lane, so that all behind a paused call have had no effect.
@@ -66,7 +66,7 @@ func (p *Pipeline) pause(c *call) {
 	if p.paused == nil {
 		p.paused = map[uint64]*call{}
 	}
-	p.paused[c.number], c.credit, c.lane.troubledSince = c, 0, never
+	p.paused[c.number], c.sender.credit, c.lane.troubledSince = c, 0, never
 	p.send(command.AppendInt(nil, -int64(c.number)))
 }
 

@@ -88,7 +88,7 @@ func (s *pass) leads(c *call) bool { return s.covers(c) && !s.failed }
 // passOn is for the first read of a lane, which needs the disk. It reports whether that is to start again at a mate.
 func (p *Pipeline) passOn(c *call) bool {
 	l := c.lane
-	if p.conn.FromNode || c.direct || l.pass.covers(c) || l.retries > 0 || l.troubledSince != never {
+	if p.conn.FromNode || c.options.Direct || l.pass.covers(c) || l.retries > 0 || l.troubledSince != never {
 		return false
 	}
 	node, mate := p.mateFor(c)
@@ -126,7 +126,7 @@ func (p *Pipeline) mateFor(c *call) (string, *promptness) {
 		}
 		mate := disk.mate(member.Node)
 		takes, underWay := mate.expected(p.now)
-		if takes <= tolerated && underWay < maxPasses && p.shared.links.Answers(forward.Key{Node: member.Node, Protocol: c.protocol}) {
+		if takes <= tolerated && underWay < maxPasses && p.shared.links.Answers(forward.Key{Node: member.Node, Protocol: c.options.Protocol}) {
 			return member.Node, mate
 		}
 	}
@@ -139,7 +139,7 @@ func (p *Pipeline) passFailed(c *call) bool {
 	if !l.pass.covers(c) || c.Way() != lane.Read || l.Route() == nil || l.Route().Node != l.pass.to {
 		return false
 	}
-	failed := c.outcome.Err != nil && !c.begun
+	failed := c.outcome.Err != nil && !c.pieces.begun
 	l.pass.failed = l.pass.failed || failed
 	l.pass.end(p.now)
 	return failed

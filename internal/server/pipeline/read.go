@@ -43,11 +43,11 @@ func (p *Pipeline) answerAtOnce(c *call) (ok bool) {
 	if c.replica = p.node.Replica(c.chain); c.replica == nil || p.number == p.turnedBack || p.hasLane(c.laneKey) {
 		return false
 	}
-	if c.ticket, ok = p.admitAtOnce(c.replica, c.Keys(), c.Slot()); !ok {
+	if c.read.ticket, ok = p.admitAtOnce(c.replica, c.Keys(), c.Slot()); !ok {
 		return false
 	}
 	reply := c.readMemory(c.chain, p.Buffer())
-	if c.step != unconfirmed || !c.replica.Confirm(c.ticket) {
+	if c.read.step != unconfirmed || !c.replica.Confirm(c.read.ticket) {
 		return false
 	}
 	p.meter(c, len(reply), reply[0] == '-')
@@ -71,18 +71,18 @@ func (c *call) readMemory(id view.ChainID, out []byte) []byte {
 		w.glance = c.pipeline.node.Aim(w.glance, id, key)
 		c.replica.Attach(w.glance)
 		if w.glance.Open() {
-			c.outgrown = false
-			reply := c.request.ReadIn(&w.scratch, w.glance, c.replica, c.protocol, out)
+			c.read.outgrown = false
+			reply := c.request.ReadIn(&w.scratch, w.glance, c.replica, c.options.Protocol, out)
 			if w.glance.Close() {
-				c.step = c.stepAfter(reply, nil, false)
+				c.read.step = c.stepAfter(reply, nil, false)
 				return reply
 			}
 		}
 	}
 	state := c.replica.Peek(c.Keys()...)
-	c.outgrown = false
-	out = c.request.ReadIn(&w.scratch, state, c.replica, c.protocol, out)
-	c.step = c.stepAfter(out, state.Err(), state.Missed())
+	c.read.outgrown = false
+	out = c.request.ReadIn(&w.scratch, state, c.replica, c.options.Protocol, out)
+	c.read.step = c.stepAfter(out, state.Err(), state.Missed())
 	state.Close()
 	return out
 }
@@ -90,9 +90,9 @@ func (c *call) readMemory(id view.ChainID, out []byte) []byte {
 // readDisk is for a disk reader.
 func (c *call) readDisk() {
 	state := c.replica.State(c.Keys()...)
-	c.outgrown = false
-	c.reply = c.request.Read(state, c.replica, c.protocol, c.reply[:0])
-	c.step = c.stepAfter(c.reply, state.Err(), false)
+	c.read.outgrown = false
+	c.reply = c.request.Read(state, c.replica, c.options.Protocol, c.reply[:0])
+	c.read.step = c.stepAfter(c.reply, state.Err(), false)
 	c.confirm()
 	state.Close()
 }
@@ -101,7 +101,7 @@ func (c *call) stepAfter(reply []byte, damage error, missed bool) step {
 	switch {
 	case damage != nil:
 		return awaitRepair
-	case c.outgrown || len(reply) > resp.Small:
+	case c.read.outgrown || len(reply) > resp.Small:
 		return readLarge
 	case missed:
 		return readDisk
@@ -114,12 +114,12 @@ func (c *call) stepAfter(reply []byte, damage error, missed bool) step {
 // confirm follows the run of a queued read, and throws its reply away unless that counts.
 func (c *call) confirm() {
 	switch {
-	case c.step != unconfirmed:
+	case c.read.step != unconfirmed:
 		c.reply = nil
-	case c.replica.Confirm(c.ticket):
-		c.step = answered
+	case c.replica.Confirm(c.read.ticket):
+		c.read.step = answered
 	default:
-		c.step, c.reply = awaitLease, nil
+		c.read.step, c.reply = awaitLease, nil
 	}
 }
 
@@ -127,7 +127,7 @@ func (c *call) confirm() {
 // A clean read gets it now. A dirty one waits in the replica, and gets it in call.Ready.
 func (p *Pipeline) admit(c *call) {
 	var ok bool
-	if c.ticket, ok = p.admitAtOnce(c.replica, c.Keys(), c.Slot()); ok {
+	if c.read.ticket, ok = p.admitAtOnce(c.replica, c.Keys(), c.Slot()); ok {
 		c.lane.Report(&c.Call, lane.Outcome{State: lane.Admitted})
 		return
 	}
@@ -135,14 +135,14 @@ func (p *Pipeline) admit(c *call) {
 	if c != c.lane.First() && c.replica.TailStandsStill() && !p.conn.FromNode {
 		p.hot = c.lane
 	}
-	c.asOf = p.readsArrived
+	c.read.asOf = p.readsArrived
 	p.conn.Counters.Awaited.Add(1)
 	c.replica.Await(c)
 }
 
 // runRead moves an admitted read along, and reports whether it could. It is the first of its lane.
 func (p *Pipeline) runRead(c *call) bool {
-	switch c.step {
+	switch c.read.step {
 	case answered:
 		p.finish(c, lane.Outcome{State: lane.Done})
 	case awaitLease:
@@ -154,7 +154,7 @@ func (p *Pipeline) runRead(c *call) bool {
 	case torn:
 		p.refuse(c, errTorn)
 	case sendPiece:
-		c.step = readLarge
+		c.read.step = readLarge
 		if !p.keepOpen(c) {
 			return false
 		}
@@ -173,7 +173,7 @@ func (p *Pipeline) runRead(c *call) bool {
 		c.reply = c.readMemory(c.lane.chain, c.reply[:0])
 		c.confirm()
 	case readLarge:
-		if p.paused[c.number] != nil || c.open != nil && !p.keepOpen(c) {
+		if p.paused[c.number] != nil || c.pieces.open != nil && !p.keepOpen(c) {
 			return false
 		}
 		c.room = pieceRoom
@@ -201,7 +201,7 @@ func (p *Pipeline) awaitLease(c *call) {
 		return
 	}
 	c.claim.Release()
-	c.asOf, c.step, c.room = chain.JustNow, readMemory, resp.Small
+	c.read.asOf, c.read.step, c.room = chain.JustNow, readMemory, resp.Small
 	p.resume(c)
 	c.replica.Await(c)
 }
@@ -214,7 +214,7 @@ func (p *Pipeline) awaitRepair(c *call) {
 		return
 	}
 	c.claim.Release()
-	c.step, c.room, c.lane.pauseUntil = readDisk, resp.Small, p.now+retryPause
+	c.read.step, c.room, c.lane.pauseUntil = readDisk, resp.Small, p.now+retryPause
 }
 
 // awaitExpiry has a read try again after a pause, in which the entry that deletes its key may have come.
@@ -230,5 +230,5 @@ func (p *Pipeline) awaitExpiry(c *call) {
 	}
 	c.request.SentBy(c.lane.sentBy)
 	c.claim.Release()
-	c.step, c.room, c.lane.pauseUntil = readDisk, resp.Small, p.now+retryPause
+	c.read.step, c.room, c.lane.pauseUntil = readDisk, resp.Small, p.now+retryPause
 }

@@ -39,7 +39,7 @@ func (p *Pipeline) route(c *call) (*forward.Link, error) {
 	if p.pausing(l) {
 		return nil, errNotYet
 	}
-	if follows && l.Route() == nil || !follows && c.direct {
+	if follows && l.Route() == nil || !follows && c.options.Direct {
 		return nil, nil
 	}
 	// A write is not sent to a head that is known to be silent. It may wait out a failover. Once that is
@@ -54,7 +54,7 @@ func (p *Pipeline) route(c *call) (*forward.Link, error) {
 		}
 	}
 	v := p.node.View(l.chain)
-	key := forward.Key{Protocol: c.protocol, Writes: c.Writes || follows}
+	key := forward.Key{Protocol: c.options.Protocol, Writes: c.Writes || follows}
 	switch {
 	case follows:
 		key.Node = l.Route().Node
@@ -101,7 +101,7 @@ func (p *Pipeline) reroute(l *slotLane) {
 	}
 	first := l.First()
 	answers := func(node string) bool {
-		return p.shared.links.Answers(forward.Key{Node: node, Protocol: first.protocol})
+		return p.shared.links.Answers(forward.Key{Node: node, Protocol: first.options.Protocol})
 	}
 	l.detour.Learn(p.node.View(l.chain), p.node.Name, failed, first.Writes, first.Err(), answers)
 	l.retries++

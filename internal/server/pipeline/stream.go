@@ -52,7 +52,7 @@ type piece struct {
 
 func newStream(c *call) *stream {
 	p := c.pipeline
-	s := &stream{request: &c.request, replica: c.replica, ticket: c.ticket, protocol: c.protocol, length: c.length,
+	s := &stream{request: &c.request, replica: c.replica, ticket: c.read.ticket, protocol: c.options.Protocol, length: c.pieces.length,
 		far: p.conn.FromNode && p.node.Timing().Distant()}
 	s.resume, s.stop = iter.Pull(s.pieces)
 	return s
