@@ -1,0 +1,101 @@
+# Stars: a commit in three hops, and a smaller steady state
+
+[commit-and-aside](commit-and-aside.md) chose the rule. This entry has what building it showed, and what the work on the cost of 400 chains gained.
+All figures are from a shared host with a load of 20 to 80 on 32 cores. Five nodes and the generator shared four of those, with their data in memory.
+
+## The problem
+
+A write's entry and its mark each went down five members, and the commit came back: five hops, during most of which its keys were dirty somewhere.
+Replication's logic and marking keys took 2.0 µs an operation at the peak, and peers' packets 1.1. The [prototype](limit.md) takes 0.13 and 0.16.
+
+## The star
+
+The head feeds every member, each marks to the tail, and the tail commits. Package `flow` turns a view's shape into three spans of mates: the feeder,
+those who are fed, and those whose marks are gathered. The rest of the code asks only for those, but for the form in which a mark travels.
+
+@LATENCY@
+
+### What rested on the line (reasoned, then simulated)
+
+In a line, a proven member's log was a prefix of its predecessor's, so it never truncated. In a star, a new head may hold less than the others.
+
+| Rule | Holds, since | Or changed |
+|---|---|---|
+| V2, C3, C8, D4's bounds | They need only that every member synced what committed, and that one view's logs are prefixes of its head's | |
+| R2, R6 | The tail still marks only as it commits. A proven member never truncates what has committed, so an answer's point is in its log | |
+| R4, R5 | | A truncation lowers the mark and starts waiting reads over. Without that, a new tail waits for an entry that will never come |
+| R1's dirty set | | A place holds only a key's newest entry. So a truncation cannot clear it, and lowers it to the last entry that stays |
+| V4's exchange | | See the first surprise below |
+| C7 | | See the second |
+| S4, S5, S9, B1 to B3 | A step that a proven member lacks has not committed. A cut is checked by position. A seal is worked out again as the next marker is applied | |
+| L3, L4, W5, W8 | Each member already obeyed them for itself | |
+| L12 | A member with an entry in flight stays awake | It sends its mark again on each beat, as a feeder repeats its log's end |
+
+Three things were not in the design:
+
+1. **A proven member can seem stranded.** It ends in the marker of a view that never opened, and has missed commits that the next head no longer keeps. It can then
+   name no point where the logs meet, and the planner never removes a proven member for that, so the view would never open. A feeder that finds no meeting point now sends
+   all that it has not applied, which a proven member can always take. A head reports the *last* member that it cannot bring level, since the proven ones come first.
+2. **A committed write can rank below a gap.** View 3's head lacks a write and never opens, and view 4's head commits it. If all of view 4's disks are then old,
+   C3 may go on from view 3's marker, which outranks the write. A true disk that returns would have dropped the write unseen. It now sets aside what comes before its marker.
+   A *damaged* log in that same case still judges by rank alone (D4). It takes two changes of head in a row, more old disks than promise 1 allows, and damage.
+3. **A star's mark is another kind of message than a line's.** Managers that are rolled back can issue one number twice for the same members. If the shapes differed,
+   a line's tail would take one disk's mark for all. With two kinds, such a view only fails to open.
+
+The first two were found by reading, and each has a story in `testdata/star`. The simulator found nothing: @SEEDS@
+It tells replicas of other shapes than the planner's in four seeds of seven, since the planner alone would never put a line after a star in one region.
+
+The design lists a mutant for "commit on five marks at another member". Only the tail hears marks, so the mutant has the head commit on its own.
+
+### The price
+
+A head sends each entry four times. With heads spread evenly, every node sends as much as before. But one chain that takes large writes alone, as the target of a move does,
+is now limited to a quarter of its head's link (reasoned, and not measured). That is why regions keep the line.
+
+The planner gives every new view the right shape. After an upgrade, it issues a view of the same members to 16 chains of a cell every quarter of a lease, so 400 take about six seconds.
+
+## The steady state
+
+A profile at 12,000 writes a second showed no slow code. A third of the cost was the prefetches themselves, which fetched some forty lines on six pages for each of a write's 23 events.
+
+| Step | What it does |
+|---|---|
+| One piece of memory | The gate, the `Flow`, the log's first two entries and the links lie at the start of the `Replica`. An entry or a mark needs about twelve lines, and no view and no mate's record |
+| Eight dirty keys in the gate | The table of 4 KB is made, and looked at, only when a chain has more |
+| Signals | An open star's entries, marks and commits are records of 35 bytes, sent on a link that the replica keeps. No `Message` is built, and no name is looked up |
+| Early returns | An entry leads to nothing until its sync, and three marks of four raise nothing |
+
+These were measured together, as the CPU of `chain`, `peer` and `node` over that of `command`, which did not change and so cancels the host's noise. The load was 50,000 operations a second, a fifth of them writes.
+
+| | Three runs in turn | `chain` | `peer` | `node` |
+|---|---|---|---|---|
+| The star alone | 2.71, 2.49, 2.54 | 1.02, 0.90, 0.91 | 0.55, 0.51, 0.54 | 1.14, 1.08, 1.09 |
+| With these steps | 2.25, 2.08, 2.32 | 0.86, 0.76, 0.85 | 0.44, 0.43, 0.48 | 0.95, 0.88, 0.99 |
+
+That is a seventh less, or about 3.5% of a node under that load. **The aim, that 400 chains cost what five do, is missed.** @CHAINS@
+
+### Not built
+
+| Idea | Why not |
+|---|---|
+| A node's flows in one array | A `Flow` is of no use without its log and its gate, and would add a place to fetch. The heap is in huge pages already |
+| One dirty set for the node | A place is free once its own chain has applied the entry, so a shared table must look up other chains. Eight places in the gate cost no further line |
+| Three lists in a frame | One list of fixed records is as quick. And order matters: in a first form signals overtook messages, so new entries could keep overtaking the answer that fills a gap |
+| Encoding an entry once | It is five words and a copy, 0.3% of the profile for all four links. The checksums are twice that, but they are the frame's |
+| A slab for received entries | Decoding them, mostly allocation, is the largest single item, at 1.7% of a node. But the feed keeps a quiet chain's entries for long, and each would pin a whole slab |
+| A flag that says "nothing unusual", with a second path behind it | It would save five lines in a row, which arrive together, and add a cached fact to keep true |
+
+### What stands in the way
+
+What is left is flat, and is mostly first touches of memory: the node's own record of a replica and its lock, the replica, the entry's bytes, and the chain in the log, the store and the feed.
+A write makes 23 events on five nodes, and each finds all of those cold. Only fewer events would change that, and so fewer streams: the prototype's five cost 0.86 of its 400.
+Each chain with a write also gets eight ticks a second, which is a fixed cost of about a twentieth of a core for five nodes.
+
+## Stale seeds of mutants
+
+Any change to the protocol outdates every seed in `catching-seeds`. Seeds that are 256 apart play the same stories, so the search now tries those first.
+@MUTANTS@
+
+## Net lines
+
+@LINES@
