@@ -26,7 +26,7 @@ const damagedFile = "DAMAGED"
 // then comes back empty and copies its chains afresh, which the protocol allows of any node at any time (C2).
 func (n *node) openStore() (err error) {
 	options := store.Options{Dir: n.Dir, FS: watchedFS{cmp.Or(n.FS, vfs.Default), &n.reads}, CacheBytes: n.CacheBytes, Feed: n.Feed, Logger: n.Logger,
-		Events: diskEvents{n}, AfterSync: n.afterSync}
+		Events: diskEvents{n}, AfterSync: func(entries int) { n.echoes.noteSync(entries); n.afterSync(entries) }}
 	note := filepath.Join(n.Dir, damagedFile)
 	damage, unmarked := os.ReadFile(note)
 	if unmarked != nil {
