@@ -43,7 +43,7 @@ const (
 	ArbitersKept    Check = "a view names the same arbiters as the last, unless that one has opened"
 	MarkerHeld      Check = "a member sends none of its log until it holds its view's marker"
 	MarkerFirst     Check = "no mark is passed on that falls short of its view's marker"
-	ProvenKeeps     Check = "a member cuts its log only at a conflict, and never what has committed"
+	ProvenKeeps     Check = "a log is cut only at a conflict, and a proven member's only after a star, and never of what has committed"
 	ShortKeeps      Check = "no copy is dropped while its chain lacks a member"
 	OnEveryDisk     Check = "an entry commits only once every member has synced it"
 	EnoughDisks     Check = "no write is taken by fewer than min-replicas members"

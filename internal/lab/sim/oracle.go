@@ -182,12 +182,13 @@ func (o *oracle) checkAppend(r *replica, entries []kv.Entry) {
 	}
 }
 
-// checkCut is V4 for a replica that logs an entry in the place of another.
+// checkCut is V4 for a replica that logs an entry in the place of another. Among lines alone a proven member never
+// does, and releases from before format 11 rely on that.
 func (o *oracle) checkCut(r *replica, replacement kv.Entry) {
 	o.reach(LogCut)
 	o.reachIf(r.logic.Proven(), ProvenLogCut)
 	lost := r.log[replacement.Seq-1].Position
-	if lost == replacement.Position || r.logic.Proven() && o.committed(lost) {
+	if lost == replacement.Position || r.logic.Proven() && (o.committed(lost) || o.hasOnlyLines()) {
 		o.fail(ProvenKeeps, "%v cuts its log at %v, for %v", r, lost, replacement.Position)
 	}
 }

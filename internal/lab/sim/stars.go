@@ -16,13 +16,16 @@ func (w *world) shaped(a *view.Assignment) *view.Assignment {
 	return &shaped
 }
 
+// hasOnlyLines reports whether the seed stands for a cluster that has yet to be upgraded.
+func (w *world) hasOnlyLines() bool { return w.result.Seed%7 < 2 }
+
 // shapedView keeps the planner's shape in three seeds of seven, has only lines in two, and draws each view's in the rest.
 func (w *world) shapedView(v *view.View) *view.View {
 	shaped := *v
-	switch w.result.Seed % 7 {
-	case 0, 1:
+	switch {
+	case w.hasOnlyLines():
 		shaped.Star = false
-	case 2, 3:
+	case w.result.Seed%7 < 4:
 		shaped.Star = rand.NewPCG(w.result.Seed, uint64(v.Chain)<<48^uint64(v.Number)).Uint64()%2 == 0
 	}
 	return &shaped
