@@ -419,6 +419,8 @@ func (r *fakeReplica) State(keys ...[]byte) kv.Reading {
 	return (*fakeReading)(snapshot)
 }
 
+func (r *fakeReplica) Expect([][]byte) {}
+
 func (r *fakeReplica) IsNewcomer([][]byte) bool { return r.newcomers.Load() }
 
 func (r *fakeReplica) Holds(keys [][]byte) bool {
