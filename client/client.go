@@ -12,6 +12,7 @@
 //
 // Every replica of a key is current. So reads go to a few nodes of the nearest region that are in [Options.Zone] and
 // answer promptly, and a read that has to wait, or is large, never holds up one that does not.
+// A read whose reply is late goes to a second replica as well.
 //
 // Each call retries until it has a final answer or its context ends, so give
 // the context a deadline. Test its error with [errors.Is].
@@ -55,6 +56,7 @@ type Client struct {
 	links  *links
 	router *near.Router[*node]
 	reader *near.Reader[*node]
+	hedges hedgeBudget
 }
 
 // Dial connects to the cluster that any of the given nodes belongs to. It fails
@@ -143,7 +145,7 @@ func (c *Client) doUpTo(ctx context.Context, failures int, kind kind, key string
 	slot := view.SlotOf([]byte(key))
 	for attempt := 0; failures > 0 && pause(ctx, attempt); attempt++ {
 		n, via := c.pick(kind, slot, tried, movedTo)
-		reply, err := c.attempt(ctx, n, via, words)
+		reply, err := c.attempt(ctx, n, via, slot, words)
 		if err == nil && !(polling && (Reply{reply}).String() == "PENDING") {
 			return reply, nil
 		}
@@ -189,9 +191,22 @@ func (c *Client) doUpTo(ctx context.Context, failures int, kind kind, key string
 }
 
 // attempt sends a request to one node, and notes what that shows of the node's health.
-func (c *Client) attempt(ctx context.Context, n *node, via kind, words []string) (rueidis.RedisMessage, error) {
+func (c *Client) attempt(ctx context.Context, n *node, via kind, slot view.Slot, words []string) (rueidis.RedisMessage, error) {
+	var w watcher
+	if via == quickRead {
+		c.hedges.earn()
+		w = hedged{routed{c, n}, slot, words}
+	} else {
+		w = routed{c, n}
+	}
 	timed := via == quickRead && c.links.connected(linkID{n.Addr, via}) && n.StartTiming()
-	reply, err := c.links.send(ctx, linkID{n.Addr, via}, words, routed{c.router, n})
+	reply, err := c.links.send(ctx, linkID{n.Addr, via}, words, w)
+	if second, answered := err.(overtaken); answered {
+		if timed {
+			go c.finishTiming(n)
+		}
+		return second.reply, nil
+	}
 	refusal, refused := errors.AsType[*rueidis.RedisError](err)
 	if timed {
 		n.StopTiming(err == nil || refused)
@@ -199,7 +214,7 @@ func (c *Client) attempt(ctx context.Context, n *node, via kind, words []string)
 	_, unsent := err.(unsentError)
 	switch {
 	case refused && via == quickRead && strings.HasPrefix(refusal.Error(), "WOULDWAIT"):
-		return c.attempt(ctx, n, read, words)
+		return c.attempt(ctx, n, read, slot, words)
 	case err != nil && (unsent || !refused) && ctx.Err() == nil:
 		c.router.Fail(n)
 	}

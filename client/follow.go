@@ -31,7 +31,7 @@ func (c *Client) XFollow(ctx context.Context, key, after string, handle func(Lin
 	n, _ := c.pick(read, slot, "", "")
 	for failures := 0; pause(ctx, failures); {
 		words := []string{"XREAD", "COUNT", followCount, "BLOCK", decimal(followBlock.Milliseconds()), "STREAMS", key, cmp.Or(after, "0")}
-		reply, err := own.send(ctx, linkID{n.Addr, read}, words, routed{c.router, n})
+		reply, err := own.send(ctx, linkID{n.Addr, read}, words, routed{c, n})
 		if err != nil {
 			failure := judge(err)
 			if !failure.retry {

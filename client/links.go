@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -49,6 +50,7 @@ type links struct {
 	// doublings counts the times that a vouched link stayed silent for longer than it was given, the last at doubledAt.
 	doublings atomic.Int32
 	doubledAt atomic.Int64
+	paces     [quickRead + 1]pace // by kind
 	// cluster is that of the first node that named one. No connection to a node of another is ever used.
 	cluster atomic.Pointer[string]
 
@@ -82,26 +84,50 @@ type link struct {
 	// vouchedAt is when its node last answered on another link, likewise. That no longer counts once the link is forsaken.
 	vouchedAt atomic.Int64
 	forsaken  atomic.Bool
+	nudging   atomic.Bool // see nudge
 }
 
 var started = time.Now()
 
 // untilSilent returns a context that ends once the node has sent nothing for the timeout,
-// or sooner if its reply is overdue and failedOver says that another node has taken its place.
-func (l *link) untilSilent(caller context.Context, timeout time.Duration, failedOver func() bool) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(caller)
+// or sooner if its reply is overdue and the watcher says that another node has taken its place.
+// With a pace, the same timer first acts on a reply that is merely late, so a prompt one pays nothing for that.
+func (l *link) untilSilent(caller context.Context, timeout time.Duration, usual *pace, w watcher) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(caller)
 	began := time.Since(started)
 	var check func()
 	check = func() {
 		silence := time.Since(started) - max(began, time.Duration(l.heardAt.Load()), time.Duration(l.vouchedAt.Load()))
-		if ctx.Err() != nil || silence >= timeout && silence >= timeout+l.uploads.mayTake(timeout) || silence >= near.Overdue && failedOver() {
-			cancel()
+		if ctx.Err() != nil || silence >= timeout && silence >= timeout+l.uploads.mayTake(timeout) || silence >= near.Overdue && w.failedOver() {
+			cancel(nil)
 		} else {
 			time.AfterFunc(max(near.Overdue-silence, near.RecheckEvery), check)
 		}
 	}
-	first := time.AfterFunc(near.Overdue, check)
-	return ctx, func() { first.Stop(); cancel() }
+	if usual == nil {
+		first := time.AfterFunc(near.Overdue, check)
+		return ctx, func() { first.Stop(); cancel(nil) }
+	}
+	first := time.AfterFunc(min(usual.lateAfter(), near.Overdue), func() {
+		if ctx.Err() == nil {
+			l.nudge()
+			w.late(cancel)
+			check()
+		}
+	})
+	return ctx, func() {
+		first.Stop()
+		cancel(nil)
+		if rand.N(sampledOneIn) == 0 {
+			usual.note(time.Since(started) - began)
+		}
+	}
+}
+
+// hasLeft reports whether a request's caller no longer wants the reply, given the context from untilSilent.
+func hasLeft(caller, ctx context.Context) bool {
+	_, answered := context.Cause(ctx).(overtaken)
+	return answered || caller.Err() != nil
 }
 
 // heardConn keeps its link's heardAt.
@@ -138,27 +164,35 @@ func newLinks(options Options) *links {
 }
 
 func (ls *links) connected(id linkID) bool {
-	if l := ls.get(id); l != nil {
-		select {
-		case <-l.dialed:
-			return true
-		default:
-		}
+	ls.mu.RLock()
+	defer ls.mu.RUnlock()
+	l := ls.open[id]
+	return l != nil && l.isDialed()
+}
+
+func (l *link) isDialed() bool {
+	select {
+	case <-l.dialed:
+		return true
+	default:
+		return false
 	}
-	return false
 }
 
 // watcher is what a sender knows of a node beyond its link, and whom to tell when the link fails with no caller left to see it.
 type watcher interface {
 	failedOver() bool
 	fail()
+	// late may end the attempt with an overtaken. It must not block.
+	late(end context.CancelCauseFunc)
 }
 
 // unwatched is for requests that only ask after a node.
 type unwatched struct{}
 
-func (unwatched) failedOver() bool { return false }
-func (unwatched) fail()            {}
+func (unwatched) failedOver() bool             { return false }
+func (unwatched) fail()                        {}
+func (unwatched) late(context.CancelCauseFunc) {}
 
 // send makes one attempt. A nil reply is no error.
 func (ls *links) send(caller context.Context, id linkID, words []string, w watcher) (reply rueidis.RedisMessage, err error) {
@@ -178,8 +212,15 @@ func (ls *links) sendOnce(caller context.Context, id linkID, words []string, w w
 	if l == nil {
 		return reply, ErrClosed
 	}
-	ctx, cancel := l.untilSilent(caller, ls.timeout, w.failedOver)
+	ctx, cancel := l.untilSilent(caller, ls.timeout, ls.paceOf(id.kind), w)
 	defer cancel()
+	defer func() {
+		if err != nil {
+			if second, answered := context.Cause(ctx).(overtaken); answered {
+				err = second
+			}
+		}
+	}()
 	if id.kind.vouched() {
 		go ls.vouch(ctx, id.addr, l)
 	}
@@ -189,7 +230,7 @@ func (ls *links) sendOnce(caller context.Context, id linkID, words []string, w w
 		return reply, unsentError{cmp.Or(caller.Err(), errSilent)}
 	}
 	reply, err = ls.exchange(caller, ctx, id, l, words)
-	if _, answered := errors.AsType[*rueidis.RedisError](err); err == nil || answered || caller.Err() == nil {
+	if _, answered := errors.AsType[*rueidis.RedisError](err); err == nil || answered || !hasLeft(caller, ctx) {
 		<-l.places
 	} else if l.abandoned.Add(1) == 1 {
 		go ls.outwait(id, l, w)
@@ -224,7 +265,7 @@ func (ls *links) vouch(ctx context.Context, addr string, l *link) {
 // stay long enough to find a link silent. Replies keep their order, so that to a PING frees the places of all before it.
 func (ls *links) outwait(id linkID, l *link, w watcher) {
 	for left := l.abandoned.Load(); left > 0; left = l.abandoned.Add(-left) {
-		ctx, cancel := l.untilSilent(context.Background(), ls.timeout, w.failedOver)
+		ctx, cancel := l.untilSilent(context.Background(), ls.timeout, nil, w)
 		_, err := ls.exchange(context.Background(), ctx, id, l, []string{"PING"})
 		cancel()
 		if _, answered := errors.AsType[*rueidis.RedisError](err); err != nil && !answered {
@@ -250,7 +291,7 @@ func (ls *links) exchange(caller, ctx context.Context, id linkID, l *link, words
 		defer l.uploads.begin(size)()
 	}
 	result := l.conn.Do(ctx, l.conn.B().Arbitrary(words...).Build())
-	if result.NonRedisError() != nil && caller.Err() == nil {
+	if result.NonRedisError() != nil && !hasLeft(caller, ctx) {
 		if ls.drop(id, l); ctx.Err() != nil {
 			return reply, errSilent
 		}

@@ -57,12 +57,13 @@ func (c *Client) probe(ctx context.Context, n *node) (took time.Duration, err er
 
 // routed is the watcher of a node that requests are routed to.
 type routed struct {
-	router *near.Router[*node]
+	client *Client
 	node   *node
 }
 
-func (r routed) failedOver() bool { return r.router.FailedOver(r.node) }
-func (r routed) fail()            { r.router.Fail(r.node) }
+func (r routed) failedOver() bool           { return r.client.router.FailedOver(r.node) }
+func (r routed) fail()                      { r.client.router.Fail(r.node) }
+func (routed) late(context.CancelCauseFunc) {}
 
 // firstLayout returns the layout of the first of the nodes that has any.
 func (c *Client) firstLayout(ctx context.Context, addrs []string) ([]near.Range, error) {

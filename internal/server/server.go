@@ -47,6 +47,7 @@ type Options struct {
 	IsNew bool
 	// Unserved, if set, says why the node can serve nothing, for clients that check its health.
 	Unserved func() error
+	Led      func() bool // see backend.Node
 
 	Name    string // the node's
 	Zone    string // as its clients are told, or ""
@@ -96,7 +97,7 @@ type Server struct {
 func New(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MaxClients = cmp.Or(options.MaxClients, footprint.OpenFiles().Clients)
-	node := &backend.Node{Backend: options.Backend, Name: options.Name, Started: time.Now()}
+	node := &backend.Node{Backend: options.Backend, Name: options.Name, Started: time.Now(), Led: options.Led}
 	s := &Server{
 		Options: options,
 		Wakes:   wake.NewBoard(node, options.DialWakes),

@@ -130,7 +130,12 @@ type Node struct {
 	Backend
 	Name    string
 	Started time.Time
+	// Led, if set, reports whether a manager leads, so that a failover can be expected to end.
+	Led func() bool
 }
+
+// Stranded reports whether the replica's chain has lost a member, and no manager leads that could remove it.
+func (n *Node) Stranded(r Replica) bool { return r.FailingOver() && (n.Led == nil || !n.Led()) }
 
 // Timing returns the cluster's waits. It takes no lock.
 func (n *Node) Timing() view.Timing { return n.Map().Timing() }
