@@ -26,7 +26,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.RunIn(ctx, cli.Environment{Network: injector.Network(transport.TCP{}, c.Breakable...), FS: injector.FS(vfs.Default), Deaf: injector.Deaf, ClockSkew: injector.ClockSkew})
+	return c.RunIn(ctx, cli.Environment{Network: injector.Network(transport.TCP{Prompt: true}, c.Breakable...), FS: injector.FS(vfs.Default), Deaf: injector.Deaf, ClockSkew: injector.ClockSkew})
 }
 
 // managerCommand is `picket manager`, on a network that a drill can break.
@@ -40,5 +40,5 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.RunOn(ctx, injector.Network(transport.TCP{}, c.Breakable...))
+	return c.RunOn(ctx, injector.Network(transport.TCP{Prompt: true}, c.Breakable...))
 }

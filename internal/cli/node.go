@@ -78,7 +78,7 @@ func (c *NodeCommand) Run(ctx context.Context) error {
 	if os.Getpid() == 1 {
 		return runAsInit(ctx)
 	}
-	return c.RunIn(ctx, Environment{Network: transport.TCP{}, FS: vfs.Default})
+	return c.RunIn(ctx, Environment{Network: transport.TCP{Prompt: true}, FS: vfs.Default})
 }
 
 // RunIn runs the node in the given environment.

@@ -45,7 +45,7 @@ func runWatcher() {
 	if !proven || orders == nil {
 		return
 	}
-	network := relayFlag{orders.Relay}.relayed(transport.TCP{})
+	network := relayFlag{orders.Relay}.relayed(transport.TCP{Prompt: true})
 	if orders.Certs != "" {
 		credentials, err := transport.LoadCredentials(orders.Certs, transport.Server) // only now, since they are renewed
 		if err != nil {

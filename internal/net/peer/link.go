@@ -35,6 +35,8 @@ type link struct {
 	node string
 	wake wait.Signal
 	used atomic.Bool
+	// carriesData is unset for the links of leases and probes, which no request waits for.
+	carriesData bool
 
 	mu      sync.Mutex
 	urgent  bool
@@ -47,6 +49,7 @@ type link struct {
 	direct  transport.TryWriter // the socket, if it is one
 	batch   []byte              // taken from the queue, and sealed
 	written int
+	nudger  nudger
 }
 
 func newLink(mesh *Mesh, node string) *link {
@@ -113,6 +116,7 @@ func (l *link) takeQueue() {
 	l.batch, l.written = l.queue.take(l.batch), 0
 	l.urgent = false
 	l.mu.Unlock()
+	l.nudger.wrote(len(l.batch))
 	l.batch = l.seal(l.batch)
 	l.used.Store(true)
 }
@@ -163,6 +167,7 @@ func (l *link) attach(socket net.Conn, seal func([]byte) []byte) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	l.direct, _ = socket.(transport.TryWriter)
+	l.nudger.attach(l, socket)
 	l.seal, l.batch, l.written = seal, nil, 0
 }
 

@@ -109,6 +109,7 @@ func (m *Mesh) addPeer(node string) links {
 	peers := maps.Clone(*m.peers.Load())
 	if _, ok := peers[node]; !ok {
 		peers[node] = links{newLink(m, node), newLink(m, node), newLink(m, node)}
+		peers[node].rest.carriesData = true
 		m.peers.Store(&peers)
 	}
 	return peers[node]

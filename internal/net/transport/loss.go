@@ -17,3 +17,11 @@ func SegmentsOf(conn net.Conn) (counts Segments, ok bool) {
 	}
 	return counts, false
 }
+
+// Retransmitter is a connection that knows how its lost packets are sent again, as those of TCP do.
+type Retransmitter interface {
+	// RetransmitsSoon reports whether that takes a few milliseconds, even for a packet with none behind it.
+	RetransmitsSoon() bool
+	// AwaitsAck reports whether some packet has not been acknowledged.
+	AwaitsAck() bool
+}

@@ -36,6 +36,9 @@ type backpressureKey struct{}
 type TCP struct {
 	// Names is nil for those of the system's resolver.
 	Names *dial.Names
+	// Prompt has a lost packet sent again after a few milliseconds, and not 200, where the kernel allows it (Linux 6.15).
+	// It is for servers among themselves. Any other program holds its acknowledgements back for 40 ms, and would be sent much twice.
+	Prompt bool
 }
 
 func (t TCP) names() *dial.Names { return cmp.Or(t.Names, dial.System) }
@@ -48,7 +51,14 @@ func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 			return cmp.Or(socket.Control(func(fd uintptr) { err = limitRetransmission(int(fd)) }), err)
 		}
 	}
-	return newSocket(t.names().Dial(ctx, &dialer, addr))
+	return t.prepare(t.names().Dial(ctx, &dialer, addr))
+}
+
+func (t TCP) prepare(conn net.Conn, err error) (net.Conn, error) {
+	if conn, err = newSocket(conn, err); err == nil && t.Prompt {
+		retransmitSoon(conn)
+	}
+	return conn, err
 }
 
 // AwaitName returns once the network knows where addr is. Call it before a time limit on a dial begins: a name's first lookup
@@ -63,17 +73,20 @@ func AwaitName(ctx context.Context, network Network, addr string) error {
 	return nil
 }
 
-func (TCP) Listen(addr string) (net.Listener, error) {
+func (t TCP) Listen(addr string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("%w; a process uses up to four ports in a row, so free this one or choose others", err)
 	}
-	return socketListener{listener}, nil
+	return socketListener{listener, t}, nil
 }
 
-type socketListener struct{ net.Listener }
+type socketListener struct {
+	net.Listener
+	tcp TCP
+}
 
-func (l socketListener) Accept() (net.Conn, error) { return newSocket(l.Listener.Accept()) }
+func (l socketListener) Accept() (net.Conn, error) { return l.tcp.prepare(l.Listener.Accept()) }
 
 // TryWriter is a connection that can write without waiting, as those of TCP can.
 type TryWriter interface {

@@ -13,3 +13,5 @@ func newSocket(conn net.Conn, err error) (net.Conn, error) { return conn, err }
 func limitRetransmission(fd int) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(unacknowledgedTimeout.Seconds()))
 }
+
+func retransmitSoon(net.Conn) {}

@@ -21,6 +21,7 @@ type socket struct {
 	*net.TCPConn
 	raw     syscall.RawConn
 	in, out transfer
+	soon    bool // see retransmitSoon
 }
 
 // transfer is one direction. Its closures are made once, so that a call allocates nothing.
