@@ -26,6 +26,17 @@ func (r *Request) Name() string {
 	return "exec"
 }
 
+// ID returns the request ID of a TXN or a TRANSFER, or nil.
+func (r *Request) ID() []byte {
+	switch body := r.body.(type) {
+	case *txn:
+		return body.id
+	case *transfer:
+		return body.args[1]
+	}
+	return nil
+}
+
 // FirstKey returns the first key that the request names, as its user has it. A script may name none.
 func (r *Request) FirstKey() []byte {
 	if r.plain.spec == &outcomeSpec {

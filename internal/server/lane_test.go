@@ -447,6 +447,18 @@ func TestAReadGivesWayOnlyInAFailoverAndOnlyToManyOthers(t *testing.T) {
 	})
 }
 
+func TestAReadWaitsOutAFailoverWhileAManagerLeads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, Options{Led: func() bool { return true }})
+		c.dirty(t)
+		c.chains[0].failingOver.Store(true)
+		busy := c.connect("b").send("GET b").send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 1<<10)}, 64)...)
+		time.Sleep(time.Second)
+		c.chains[0].commit()
+		busy.want("$1 1", "$1024...")
+	})
+}
+
 // The replies pile up after the read's lane was last looked at, and nothing more arrives to make the connection look again.
 func TestAReadGivesWayToTheRestOfItsOwnBatch(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {

@@ -47,7 +47,8 @@ type Options struct {
 	IsNew bool
 	// Unserved, if set, says why the node can serve nothing, for clients that check its health.
 	Unserved func() error
-	Led      func() bool // see backend.Node
+	Led      func() bool                       // see backend.Node
+	LatePeer func(within time.Duration) string // see traffic.Observers
 
 	Name    string // the node's
 	Zone    string // as its clients are told, or ""
@@ -108,6 +109,7 @@ func New(options Options) *Server {
 
 		closedCalls: map[string]traffic.Calls{},
 	}
+	s.shared.Observers.LatePeer = s.LatePeer
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.commands = &redis.Node{
 		Node: node, Zone: s.Zone, MaxClients: s.MaxClients, Unserved: s.Unserved,

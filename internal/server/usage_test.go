@@ -79,7 +79,7 @@ func TestTheSlowLogBlamesOnlyTheSlowRequest(t *testing.T) {
 		c.chains[0].commit()
 		t1.want("+OK", "$-1", ":130")
 		as("t2").send("SLOWLOG LEN", "SLOWLOG GET -1", "SLOWLOG RESET").want(":0", "*0", "+OK")
-		wantText(t, t1.send("SLOWLOG GET").reply(), "*1 *6 :0 ", " :200000 *3 $3 SET $18 (key in slot 3300) ", "$11 (130 bytes)", "$3 job")
+		wantText(t, t1.send("SLOWLOG GET").reply(), "*1 *6 :0 ", " :200000 *4 $3 SET $18 (key in slot 3300) ", "$11 (130 bytes)", "(user=t1 queued=0.0ms ", "$3 job")
 		as("root").send("SLOWLOG LEN", "SLOWLOG RESET", "SLOWLOG LEN").want(":1", "+OK", ":0")
 	})
 }
@@ -91,6 +91,6 @@ func TestTheSlowLogCutsALongArgument(t *testing.T) {
 		root.send("SET b " + strings.Repeat("v", 130))
 		time.Sleep(200 * time.Millisecond)
 		c.chains[0].commit()
-		wantText(t, root.want("+OK").send("SLOWLOG GET").reply(), " :200000 *3 $3 SET $1 b ", "v... (2 more bytes)")
+		wantText(t, root.want("+OK").send("SLOWLOG GET").reply(), " :200000 *4 $3 SET $1 b ", "v... (2 more bytes)")
 	})
 }

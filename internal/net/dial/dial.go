@@ -15,6 +15,14 @@ import (
 // nextAddressAfter is how long one of a name's addresses is tried alone. It fits several into the shortest limit on a dial.
 const nextAddressAfter = 150 * time.Millisecond
 
+// These are for RetransmitAfter. journal/lost-packets.md has the figures.
+const (
+	// TimeoutWithAnyone outlasts the 40 ms for which the other side may hold an acknowledgement back.
+	TimeoutWithAnyone = 50 * time.Millisecond
+	// TimeoutAmongServers is for sockets that both have it. Any other would be sent most packets twice.
+	TimeoutAmongServers = 5 * time.Millisecond
+)
+
 // Dial connects to a HOST:PORT. The dialer's Timeout does not count the lookup.
 func (n *Names) Dial(ctx context.Context, dialer *net.Dialer, addr string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(addr)
@@ -71,8 +79,12 @@ func dialAny(ctx context.Context, dialer *net.Dialer, ips []string, port string)
 // Server is System.Dial, followed by a TLS handshake unless config is nil.
 func Server(ctx context.Context, addr string, dialer *net.Dialer, config *tls.Config) (net.Conn, error) {
 	socket, err := System.Dial(ctx, dialer, addr)
-	if err != nil || config == nil {
-		return socket, err
+	if err != nil {
+		return nil, err
+	}
+	RetransmitAfter(socket, TimeoutWithAnyone)
+	if config == nil {
+		return socket, nil
 	}
 	if config.ServerName == "" {
 		config = config.Clone()

@@ -39,7 +39,7 @@ func TestSignalsSurviveTheWireInOrderWithMessages(t *testing.T) {
 		var err error
 		questions := 0
 		mesh := Mesh{Options: Options{
-			Now:     func() chain.Time { return 0 },
+			Now: func() chain.Time { return 0 },
 			Deliver: func(chain.Time, string, *chain.Message) {
 				if questions++; len(got) != 3*questions {
 					t.Fatalf("question %d came after %d signals", questions, len(got))

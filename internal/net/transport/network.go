@@ -36,8 +36,7 @@ type backpressureKey struct{}
 type TCP struct {
 	// Names is nil for those of the system's resolver.
 	Names *dial.Names
-	// Prompt has a lost packet sent again after a few milliseconds, and not 200, where the kernel allows it (Linux 6.15).
-	// It is for servers among themselves. Any other program holds its acknowledgements back for 40 ms, and would be sent much twice.
+	// Prompt is for servers among themselves: see dial.TimeoutAmongServers.
 	Prompt bool
 }
 
@@ -55,10 +54,14 @@ func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 func (t TCP) prepare(conn net.Conn, err error) (net.Conn, error) {
-	if conn, err = newSocket(conn, err); err == nil && t.Prompt {
-		retransmitSoon(conn)
+	if err != nil {
+		return nil, err
 	}
-	return conn, err
+	least := dial.TimeoutWithAnyone
+	if t.Prompt {
+		least = dial.TimeoutAmongServers
+	}
+	return newSocket(conn, dial.RetransmitAfter(conn, least) && t.Prompt)
 }
 
 // AwaitName returns once the network knows where addr is. Call it before a time limit on a dial begins: a name's first lookup

@@ -21,7 +21,7 @@ type socket struct {
 	*net.TCPConn
 	raw     syscall.RawConn
 	in, out transfer
-	soon    bool // see retransmitSoon
+	soon    bool // see Retransmitter
 }
 
 // transfer is one direction. Its closures are made once, so that a call allocates nothing.
@@ -35,11 +35,8 @@ type transfer struct {
 	once, untilReady func(fd uintptr) bool
 }
 
-func newSocket(conn net.Conn, err error) (net.Conn, error) {
-	if err != nil {
-		return nil, err
-	}
-	s := &socket{TCPConn: conn.(*net.TCPConn)}
+func newSocket(conn net.Conn, retransmitsSoon bool) (_ net.Conn, err error) {
+	s := &socket{TCPConn: conn.(*net.TCPConn), soon: retransmitsSoon}
 	s.raw, err = s.SyscallConn()
 	s.in.prepare(syscall.SYS_READ)
 	s.out.prepare(syscall.SYS_WRITE)
@@ -116,6 +113,16 @@ func (s *socket) Segments() (counts Segments, ok bool) {
 		}
 	})
 	return counts, ok
+}
+
+func (s *socket) RetransmitsSoon() bool { return s.soon }
+
+func (s *socket) AwaitsAck() (awaits bool) {
+	s.raw.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		awaits = err == nil && info.Unacked > 0
+	})
+	return awaits
 }
 
 func limitRetransmission(fd int) error {

@@ -45,7 +45,9 @@ type Observers struct {
 	Sampler Sampler
 	Recent  Recent
 	SlowLog SlowLog
-	Clock   interface {
+	// LatePeer, if set, names a node that has been late beside its peers within so long, or returns "" (A1).
+	LatePeer func(within time.Duration) string
+	Clock    interface {
 		Uptime() time.Duration
 		Timing() view.Timing
 	}
@@ -132,19 +134,19 @@ func (m *Meter) count(command string, reply *Reply) time.Duration {
 // CountOwn counts one of the server's own commands. With no words, it stays out of the slow log.
 func (m *Meter) CountOwn(command string, words [][]byte, reply *Reply) {
 	if took := m.count(command, reply); took >= slowRead && words != nil {
-		m.logIfSlow(words, nil, took, slowRead)
+		m.logIfSlow(words, slowRequest{}, nil, took, slowRead)
 	}
 }
 
 // CountData counts a data command, whose words take so many bytes.
-func (m *Meter) CountData(request *command.Request, words [][]byte, size int, reply *Reply) {
+func (m *Meter) CountData(request *command.Request, call Request, words [][]byte, size int, reply *Reply) {
 	// After an AUTH in mid-pipeline, the log would show one user's request to the next.
 	if took := m.count(request.Name(), reply); took >= slowRead && request.User().Keys() == m.Keys {
 		limit := slowRead
 		if request.IsWrite() {
 			limit = slowWrite
 		}
-		m.logIfSlow(words, request.FirstKey(), took, limit)
+		m.logIfSlow(words, slowRequest{id: request.ID(), key: request.FirstKey()}, call, took, limit)
 	}
 	if draw := m.draw(); m.isSampled(draw, size+reply.Bytes, reply.Made) {
 		m.sample(draw, request.Name(), request.FirstKey(), request.Slot(), request.IsWrite(), size, reply)
@@ -155,7 +157,7 @@ func (m *Meter) CountData(request *command.Request, words [][]byte, size int, re
 func (m *Meter) CountLookup(read *command.Lookup, words [][]byte, bytes int, arrived, made time.Duration) {
 	reply, size := Reply{Arrived: arrived, Made: made, Bytes: bytes}, 0
 	if took := m.count(read.Name(), &reply); took >= slowRead {
-		m.logIfSlow(words, words[1], took, slowRead)
+		m.logIfSlow(words, slowRequest{key: words[1]}, nil, took, slowRead)
 	}
 	for _, word := range words {
 		size += len(word)
@@ -189,8 +191,18 @@ func (m *Meter) sample(draw uint64, name string, key []byte, slot view.Slot, wri
 	}
 }
 
-func (m *Meter) logIfSlow(words [][]byte, key []byte, took, limit time.Duration) {
-	if !m.IsNode && took >= limit+m.Observers.Clock.Timing().Write() {
-		m.Observers.SlowLog.add(m.Client, words, key, took)
+// logIfSlow follows count. The call is nil for a request that was answered where it arrived, in one step.
+func (m *Meter) logIfSlow(words [][]byte, slow slowRequest, call Request, took, limit time.Duration) {
+	o := m.Observers
+	if m.IsNode || took < limit+o.Clock.Timing().Write() {
+		return
 	}
+	slow.user, slow.from, slow.to = m.User, m.Answered-took, m.Answered
+	if call != nil {
+		slow.course = call.Course()
+	}
+	if o.LatePeer != nil && (slow.course.AwaitedMates || slow.course.Via != "") {
+		slow.latePeer = o.LatePeer(took)
+	}
+	o.SlowLog.add(m.Client, words, slow, took)
 }

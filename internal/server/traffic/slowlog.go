@@ -23,7 +23,7 @@ type SlowEntry struct {
 	ID     int64
 	At     time.Time
 	Took   time.Duration
-	Words  []string
+	Words  []string // and after them its ID, its user and where its time went
 	Client *Client
 }
 
@@ -34,8 +34,8 @@ type SlowLog struct {
 	nextID  int64
 }
 
-func (l *SlowLog) add(client *Client, words [][]byte, key []byte, took time.Duration) {
-	entry := SlowEntry{At: time.Now(), Took: took, Words: wordsToKeep(words, key), Client: client}
+func (l *SlowLog) add(client *Client, words [][]byte, request slowRequest, took time.Duration) {
+	entry := SlowEntry{At: time.Now(), Took: took, Words: append(wordsToKeep(words, request.key), request.String()), Client: client}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	entry.ID = l.nextID
