@@ -22,6 +22,9 @@ const (
 	firstMedian  = 10 * time.Millisecond
 	sampledOneIn = 4
 
+	// maxNudges may be unanswered on a link. They fit in the room that maxUnanswered leaves.
+	maxNudges = 8
+
 	// A second read costs as much as readsPerHedge others earn, and the client saves up for savedHedges at most.
 	// Those cover a node that stands still until it has been found slow, and bound what an overload is made worse by.
 	readsPerHedge = 10
@@ -60,11 +63,13 @@ func (ls *links) paceOf(k kind) *pace {
 // nudge sends a PING behind a late request. If that request or its reply was the last packet and was lost, TCP would
 // wait 200 ms before it sent it again. A later packet that does arrive shows the gap at once, in either direction.
 func (l *link) nudge() {
-	if !l.isDialed() || l.err != nil || l.nudging.Swap(true) {
+	last, now := l.nudgedAt.Load(), int64(time.Since(started))
+	if !l.isDialed() || l.err != nil || l.nudges.Load() >= maxNudges || now-last < int64(lateMargin) || !l.nudgedAt.CompareAndSwap(last, now) {
 		return
 	}
+	l.nudges.Add(1)
 	go func() {
-		defer l.nudging.Store(false)
+		defer l.nudges.Add(-1)
 		l.conn.Do(context.Background(), l.conn.B().Ping().Build()) // It ends with the link, if not before.
 	}()
 }

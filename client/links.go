@@ -84,7 +84,9 @@ type link struct {
 	// vouchedAt is when its node last answered on another link, likewise. That no longer counts once the link is forsaken.
 	vouchedAt atomic.Int64
 	forsaken  atomic.Bool
-	nudging   atomic.Bool // see nudge
+	// nudges counts those that have no reply yet, and the last was sent at nudgedAt.
+	nudges   atomic.Int32
+	nudgedAt atomic.Int64
 }
 
 var started = time.Now()
@@ -109,10 +111,14 @@ func (l *link) untilSilent(caller context.Context, timeout time.Duration, usual 
 		return ctx, func() { first.Stop(); cancel(nil) }
 	}
 	first := time.AfterFunc(min(usual.lateAfter(), near.Overdue), func() {
-		if ctx.Err() == nil {
+		if ctx.Err() != nil {
+			return
+		}
+		l.nudge()
+		w.late(cancel)
+		check()
+		if wait.Sleep(ctx, usual.lateAfter()) { // The nudge may be lost too, or have come before the reply was sent.
 			l.nudge()
-			w.late(cancel)
-			check()
 		}
 	})
 	return ctx, func() {
