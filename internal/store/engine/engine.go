@@ -37,6 +37,7 @@ type Options struct {
 	CacheBytes  int64 // for Pebble's blocks
 	Logger      *slog.Logger
 	Pacer       *pacer.Pacer
+	Waits       *disk.Waits // is told of each read of a table
 	// BeforeTable is called before each table is started. Whatever the values that
 	// have been written so far refer to must be on disk when it returns.
 	BeforeTable func()
@@ -62,6 +63,8 @@ type Engine struct {
 	fresh    freshKeys
 	incoming atomic.Uint64 // names the tables that are being received
 	watched  atomic.Int64  // when watchDepth last looked, in Unix seconds
+
+	directories directories
 
 	// noting is held from reading the checkpoints until they are noted, and while a chain is replaced. It comes before cutting.
 	noting sync.Mutex
@@ -94,6 +97,7 @@ func Open(opts Options) (*Engine, error) {
 	e := &Engine{opts: opts, demand: newDemand(), cutter: wait.NewSignal(), suspects: map[string]bool{}}
 	e.failedReads.spoiled = map[int]bool{}
 	e.forgetSizes()
+	e.directories.due = wait.NewSignal()
 	if err := opts.FS.RemoveAll(opts.IncomingDir); err != nil {
 		return nil, err
 	}
@@ -112,6 +116,7 @@ func Open(opts Options) (*Engine, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var cutter sync.WaitGroup
 	cutter.Go(func() { e.cutWhenDue(ctx) })
+	cutter.Go(func() { e.keepDirectory(ctx) })
 	e.stopCutter = func() { cancel(); cutter.Wait() }
 	return e, nil
 }
@@ -196,6 +201,7 @@ func (e *Engine) pebbleOptions() *pebble.Options {
 		},
 	}
 	o.AddEventListener(e.sizeListener())
+	o.AddEventListener(e.directories.listener())
 	// The other levels follow from these.
 	o.TargetFileSizes[0] = 16 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
