@@ -1,0 +1,40 @@
+# A lost packet
+
+**Decision.** Every socket asks the kernel for a shorter least timeout: 5 ms among servers, and 50 ms with anyone else. Where the kernel has no such option, a link between nodes follows an
+unacknowledged write with an empty frame. The Go client sends a PING behind a late request on any kernel.
+
+## The problem
+
+A node that lost 1% of its packets made 5 to 11% of a cell's writes late, by about 200 ms. TCP mends a loss at once if a later packet arrives. A last packet has none behind it,
+and waits for the least timeout. `net.ipv4.tcp_rto_min_us=5000` cured that, but it is a setting of the whole machine.
+
+## What one socket can do
+
+One message of 300 bytes a millisecond for 12 s, on loopback in a namespace that dropped 1% of all packets. The kernel ticks every 4 ms.
+
+| | Needs | Messages held up | Their median, ms | Over 100 ms |
+|---|---|--:|--:|--:|
+| Nothing | | 37 | 207 | 37 |
+| `TCP_THIN_LINEAR_TIMEOUTS` | | 41 | 206 | 41 |
+| `TCP_RTO_MIN_US` of 5 ms | Linux 6.15 | 99 | 14.5 | 0 |
+| Nine more bytes after 2 ms, and again at doubling times | A message that means nothing | 95 | 2.2 | 3 |
+
+The last two sent more messages in the time. A route's `rto_min` and BPF need privileges. An urgent byte would be a nudge below TLS, but a second one puts the first into the stream (reasoned).
+
+**Why not 5 ms everywhere.** A receiver may hold its acknowledgement back for 40 ms, unless its own socket has the option. A stock client would be sent most last replies twice (reasoned). So its socket gets 50 ms.
+
+**Why not nudges everywhere.** They need a timer for each link, and miss some losses. So links use them only where the option is refused, after 6 ms, and only if the kernel still awaits an acknowledgement.
+An empty frame is one that the last release reads too. The Go client has a timer for each request anyway, and its PING also draws a reply behind a lost reply, which no option on its own side could mend.
+
+## Measured
+
+Nine nodes, three managers and `picket bench` on three shared cores, at 10,000 operations a second. An old kernel was imitated by asking for an option that does not exist.
+
+LOSS
+
+The Go client's figures are in [late-replies.md](late-replies.md). In calm, servers with the short timeout sent 0 packets of 72,015 again, against 4 of 73,384 without it.
+
+## What stands in the way
+
+- A stock client's lost request waits 200 ms, since that is its own socket.
+- On old kernels, forwarded requests and the managers' streams get no nudge, and a lost SYN takes a second on any.

@@ -1,0 +1,87 @@
+# A crash needs no lease
+
+**Decision (L13).** Each node starts a watcher. When no thread of the node can run again, the watcher tells the node's mates, which drop their promises
+to that process and report it as stopped. The slowest write after `kill -9` fell from about 950 ms to between 105 and 175.
+
+## The problem
+
+A killed node's mates knew within milliseconds, and the views were out in 50. But a view opens only when the promises to the lost member have expired (L3),
+and pipelines spread that second from its chains to the whole cell: 942 ms for the slowest write on nine nodes. A refused connection cannot end a promise,
+since a firewall says the same of a node that still serves. A lease of 100 ms would be as safe, but bare echoes between real machines took up to 262 ms.
+
+## Who proves it
+
+| Option (reasoned) | Verdict |
+|---|---|
+| A parent that waits for the node | The operator kills the process that they started, which would be the parent |
+| The next process, once it holds the folder's lock | Needs a restart, which takes a second. A copied folder has a lock of its own |
+| systemd's `ExecStopPost` | Only under systemd, and only after the process has been reaped |
+| A last message that the kernel sends at the close | A corked socket sends by itself after 200 ms, and a FIN is not authenticated |
+| **A child, from the same program** | Chosen. In a container the first process takes all others with it, so there a small init runs the node below itself |
+
+The watcher has the node's arguments neither in its name nor as its own, and no file but a pipe, a page and the node's folder in `/proc`. The node sends it a *will*
+whenever that changes: its mates' addresses, and what its own hello would say. So the mates make the same checks of cluster, copies and certificate.
+It ends two seconds after the node at most. A node that stops in order dismisses it, so that a cluster which is being stopped keeps its views.
+
+## What is proof
+
+We meant to wait on a pidfd. But the kernel frees a process's memory first, and only then closes its files and reports the exit.
+
+| From SIGKILL of a process with 4 GB in small pages, three runs | ms |
+|---|--:|
+| Until its parent's wait returns. A pipe, a pidfd and its sockets tell no sooner (reasoned) | 735, 747, 821 |
+| **Until the proof** | **3.4, 6.0, 8.7** |
+
+So a real node would have waited out most of its lease anyway, and no test with a small one would have shown it. The proof now has two parts.
+
+1. **A bell.** One thread, which never ends by itself, holds a robust futex in a shared page. The kernel marks that before it frees any memory.
+   `PR_SET_PDEATHSIG` comes as early, unless its thread happens to be the one that frees the memory.
+2. **Every thread is exiting,** by its flags in `/proc`. The bell alone is no proof, since another thread may still be sending a reply.
+   Or else the pipe has closed. That covers a node which starts itself again after damage, and a system whose `/proc` has no flags.
+
+A wrong guess: that a pipe may close before the last thread has stopped. Threads share their files, so it closes only after the last.
+It is still no proof without the bell, since a stray `close` would look the same.
+
+## What can act afterwards (reasoned, and simulated)
+
+| | Why it is harmless |
+|---|---|
+| A reply in flight | It was made under the lease, before any later view opened |
+| An entry or a commit in flight | As after a hand-back: it names the old view |
+| An ask in flight | It would make a new promise, and cost the whole lease after all. So a mate that has the proof ignores it |
+| The next process, or one on a copied folder | It has another random number |
+| The promises that the dead process gave | They still count, and the next process assumes them |
+| A thread that waits for a dead disk | It is not exiting, so there is no proof, and the lease runs out |
+
+## The manager
+
+A reported exit counts as a restart does, so its view needs no hearing and no notice. That holds only while three members stay. Otherwise a crash of the whole
+cluster could shrink a chain to one member with no witness, and with `min-replicas` 4, C3 would fence members that still serve reads.
+
+**The simulator found a hole in M11.** Such a view has no notice, so a later leader must hear a running member. But it counted a restarted node as heard, before that node had a map
+and showed that its member was gone. Managers that had been rolled back then used the forgotten view's number again: in 2 of 3,000 stories with proofs, and in none of 3,000 without.
+One of the two needed no proof, only restarts. A leader now counts only the member's own incarnation, and the 3,000 pass. That is too rare for a mutant, so it has a test of the planner.
+
+## Measured
+
+Nine nodes, three managers and `picket bench` shared three cores of a busy host, at 10,000 operations a second, with folders in memory.
+The slowest write took 105, 129, 139 and 174 ms in four runs, and no read failed. In the first of them:
+
+| After the kill | ms |
+|---|--:|
+| A mate has the proof | 2 |
+| The sockets close | 21 |
+| The leader has planned | 26 |
+| The views are stored | 49 |
+| The slowest write is answered | 105 |
+
+## What stands in the way
+
+- **The rest is the view change:** two reports, two commits of Raft, the marker and W5.
+- **A large process's sockets stay open while its memory is freed.** Its chains have moved on by then, but a request that was sent to it waits until its sender looks for a failover:
+  300 ms in the Go client, 400 in a node that forwards. A third process that shares the memory would put the freeing off. It needs assembly, and `ps` would show the node twice.
+- **What kills the watcher too costs a lease:** `docker kill`, a cgroup that is killed whole, a process group.
+- **A crash earns no strike,** since the member is gone before its mates' complaints count. A node that keeps crashing costs one quick failover each time.
+- systemd and Docker were not run. Tests cover the signals that systemd sends, and a first process in a PID namespace.
+
+It took about 750 lines, and 600 of tests, story and drill.
