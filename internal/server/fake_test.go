@@ -419,6 +419,8 @@ func (r *fakeReplica) State(keys ...[]byte) kv.Reading {
 	return (*fakeReading)(snapshot)
 }
 
+func (r *fakeReplica) Expect([][]byte) {}
+
 func (r *fakeReplica) IsNewcomer([][]byte) bool { return r.newcomers.Load() }
 
 func (r *fakeReplica) Holds(keys [][]byte) bool {
@@ -446,12 +448,14 @@ type fakeGlance struct {
 	key     []byte
 }
 
-func (r *fakeReplica) Aim(spare backend.Glance, key []byte) backend.Glance {
+func (r *fakeReplica) Attach(g backend.Glance) { g.(*fakeGlance).replica = r }
+
+func (n *fakeNode) Aim(spare backend.Glance, _ view.ChainID, key []byte) backend.Glance {
 	g, ok := spare.(*fakeGlance)
 	if !ok {
 		g = new(fakeGlance)
 	}
-	g.replica, g.key = r, key
+	g.replica, g.key = nil, key
 	return g
 }
 
@@ -478,6 +482,9 @@ func (g *fakeGlance) Packed(key, from []byte) (record.Packed, bool) {
 }
 
 func (g *fakeGlance) Open() bool {
+	if g.replica == nil {
+		return false
+	}
 	g.Peek = g.replica.Peek()
 	return true
 }

@@ -19,37 +19,58 @@ type Probe struct {
 	name
 	arena *arena
 	slots []slot // from its home to the end of that page of the table
+	slot  *slot  // that most likely is its own
 	item  []byte // as far as its first page goes
 }
 
 const (
 	// Once it has seen so much of an item read, the processor fetches the rest by itself.
 	maxPrefetchedBytes = 2 << 10
-	// usualHeadBytes have the head of a record of up to 2 KiB.
-	usualHeadBytes = 192
+	// usualHeadBytes have a head, but for a long index.
+	usualHeadBytes = 128
 )
+
+// sharedTable is the list of a table's pages, for readers with no lock. A table only grows, and the pages
+// that it has never change. So a count holds for the list that was stored before it, and for all later ones.
+type sharedTable struct {
+	first atomic.Pointer[page]
+	count atomic.Int32
+}
+
+func (t *sharedTable) store(pages array) {
+	t.first.Store(&pages[0])
+	t.count.Store(int32(len(pages)))
+}
+
+func (t *sharedTable) load() array {
+	count := t.count.Load()
+	return unsafe.Slice(t.first.Load(), count)
+}
 
 // Aim hashes the key, which it keeps, and asks for its slot.
 func (c *Cache) Aim(p *Probe, chain view.ChainID, key []byte) {
 	shard, name := c.hash(chain, key)
-	p.shard, p.name, p.arena, p.slots, p.item = &c.shards[shard], name, c.arena, nil, nil
-	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(p.shard)), unsafe.Offsetof(p.shard.admitted)))
-	if t := c.tables[shard].Load(); t != nil {
-		at := int(uint64(p.hash)*uint64(len(*t)*c.arena.pageSize.bytes()/slotBytes)>>32) * slotBytes
-		bytes := c.arena.at(*t, at)
+	p.shard, p.name, p.arena, p.slots, p.slot, p.item = &c.shards[shard], name, c.arena, nil, nil, nil
+	prefetch.Line(p.shard)
+	if t := c.tables[shard].load(); len(t) > 0 {
+		at := int(uint64(p.hash)*uint64(len(t)*c.arena.pageSize.bytes()/slotBytes)>>32) * slotBytes
+		bytes := c.arena.at(t, at)
 		p.slots = unsafe.Slice((*slot)(unsafe.Pointer(&bytes[0])), len(bytes)/slotBytes)
 		prefetch.Bytes(bytes[:min(len(bytes), 3*slotBytes)]) // A probe nearly always ends in these.
 	}
 }
 
-// guess sets the item that the key most likely has, if any, and returns that item's size.
+// Chain returns the one that it is aimed at.
+func (p *Probe) Chain() view.ChainID { return p.chain }
+
+// guess sets the slot and the item that the key most likely has, if any, and returns that item's size.
 func (p *Probe) guess() (size int) {
 	for i := range p.slots {
 		s := &p.slots[i]
 		if class := s.class(); class == 0 {
 			break
 		} else if atomic.LoadUint32(&s.hash) == p.hash {
-			size = sizeOf(class)
+			p.slot, size = s, sizeOf(class)
 			_, start := p.arena.pageSize.split(int(atomic.LoadUint32(&s.index)) * size)
 			p.item = p.arena.from(page(atomic.LoadUint32((*uint32)(&s.page))), start)
 			p.item = p.item[:min(size, len(p.item))]
@@ -71,11 +92,11 @@ func (p *Probe) FetchHead() {
 	const longKey = 128
 	switch size := p.guess(); {
 	case size == 0:
-	case size < minIndexed+longKey || size > len(p.item): // One that straddles pages is copied whole.
-		prefetch.Bytes(p.item[:min(len(p.item), maxPrefetchedBytes)])
+	case size < minIndexed+longKey || len(p.item) < usualHeadBytes:
+		prefetch.Bytes(p.item)
 		p.item = nil
 	default:
-		prefetch.Bytes(p.item[:usualHeadBytes])
+		prefetch.Bytes(p.item[:min(len(p.item), usualHeadBytes+min(size/32, usualParts*entryBytes))])
 	}
 }
 
@@ -85,7 +106,7 @@ func (p *Probe) FetchNear(field []byte) {
 		return
 	}
 	var it Item
-	if _, ok := it.parse(p.item); ok {
+	if _, ok := it.parse(p.item); ok { // It fails for one that straddles pages.
 		part := it.partOf(field)
 		end := it.end(part)
 		start := min(it.start(part), end)
@@ -99,7 +120,7 @@ func (p *Probe) View(it *Item, spare *[]byte) Result {
 	s := p.shard
 	s.mu.RLock()
 	switch {
-	case s.find(it, spare, p.name) >= 0:
+	case p.slot != nil && !p.slot.free() && p.slot.hash == p.hash && s.open(it, spare, p.slot, &p.name), s.find(it, spare, p.name) >= 0:
 		s.noteUse(it.slot)
 		return Found
 	case s.evictions > 0 || s.spoiled.Load():
@@ -111,17 +132,15 @@ func (p *Probe) View(it *Item, spare *[]byte) Result {
 // Done ends a View.
 func (p *Probe) Done() { p.shard.mu.RUnlock() }
 
-// FetchLonger is Fetch, and reports whether the key seems to have a value of more than so many bytes.
+// SeemsLonger reports whether the key seems to have a value of more than so many bytes.
 // It checks neither the key nor the checksum, so it waits for the item only if the item's class does not tell.
-func (p *Probe) FetchLonger(bytes int) bool {
+func (p *Probe) SeemsLonger(bytes int) bool {
 	s := p.shard
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for at := s.home(p.hash); s.slots > 0 && !s.slot(at).free(); at = s.after(at) {
 		if slot := s.slot(at); slot.hash == p.hash && slot.chain() == p.chain {
-			item := s.inFirstPage(slot)
-			prefetch.Bytes(item[:min(len(item), maxPrefetchedBytes)])
-			return slot.class() > classOf(headerBytes+len(p.key)+bytes) || int(le.Uint16(item[lengthsAt+2:])) > bytes
+			return slot.class() > classOf(headerBytes+len(p.key)+bytes) || int(le.Uint16(s.inFirstPage(slot)[lengthsAt+2:])) > bytes
 		}
 	}
 	return false

@@ -1,0 +1,274 @@
+package echo
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/model/view"
+)
+
+const ms = time.Millisecond
+
+// room is five nodes whose echoes take a millisecond, and whose disks sync one entry after another.
+type room struct {
+	now   Time
+	nodes []*node
+	mail  []func()
+	sent  int
+	// said has the causes that each node has named, in order.
+	said map[string][]view.Cause
+}
+
+type node struct {
+	*room
+	name          string
+	watch         *Watch
+	due           Time
+	disk          Disk
+	began, ends   Time // of the sync under way
+	syncTakes     func() time.Duration
+	entryBytes    int64
+	idle, working bool
+	frozenUntil   Time
+	cpu           time.Duration
+	told          view.Cause
+}
+
+func newRoom(warmUp time.Duration) *room {
+	r := &room{now: time.Hour, said: map[string][]view.Cause{}}
+	for i := range 5 {
+		n := &node{room: r, name: fmt.Sprint("n", i), syncTakes: takes(ms), entryBytes: 100}
+		n.watch, r.nodes = New(n), append(r.nodes, n)
+	}
+	for _, n := range r.nodes {
+		var peers []Peer
+		for _, other := range r.nodes {
+			if other != n {
+				peers = append(peers, Peer{Name: other.name})
+			}
+		}
+		n.watch.Meet(peers, view.Timing{Lease: time.Second}, false)
+	}
+	r.run(warmUp)
+	return r
+}
+
+func takes(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
+
+func (r *room) run(d time.Duration) {
+	for end := r.now + d; r.now < end; r.now += ms {
+		mail := r.mail
+		r.mail = nil
+		for _, deliver := range mail {
+			deliver()
+		}
+		for _, n := range r.nodes {
+			n.step()
+		}
+	}
+}
+
+func (n *node) step() {
+	if n.working {
+		n.cpu += ms
+	}
+	if n.now < n.frozenUntil {
+		return
+	}
+	if n.began != 0 && n.now >= n.ends {
+		n.disk.Took, n.disk.Ended, n.began = n.now-n.began, n.now, 0
+		n.disk.Entries, n.disk.Backlog = n.disk.Entries+uint64(min(n.disk.Backlog, 1)), 0
+	}
+	if n.began == 0 && !n.idle {
+		n.Probe()
+		n.disk.Backlog = n.entryBytes
+	}
+	if n.now >= n.due {
+		n.due = n.watch.Look(n.now)
+	}
+	if cause := n.watch.Lateness().Cause; cause != n.told {
+		if n.told = cause; cause != "" {
+			n.said[n.name] = append(n.said[n.name], cause)
+		}
+	}
+}
+
+// stall has the sync that is under way take so much longer.
+func (n *node) stall(d time.Duration) { n.ends = n.now + d }
+
+func (n *node) Send(name string, e Echo) {
+	to := n.nodes[slices.IndexFunc(n.nodes, func(o *node) bool { return o.name == name })]
+	n.sent++
+	var deliver func()
+	deliver = func() {
+		if to.now < to.frozenUntil {
+			to.mail = append(to.mail, deliver)
+		} else if decoded, _ := Decode(e.Encode()); to.watch.Receive(to.now, n.name, decoded) {
+			to.due = to.now
+		}
+	}
+	n.mail = append(n.mail, deliver)
+}
+
+func (n *node) Disk() Disk {
+	disk := n.disk
+	if n.began != 0 {
+		disk.Waiting = n.now - n.began
+	}
+	return disk
+}
+
+func (n *node) Probe() {
+	if n.began == 0 {
+		n.began, n.ends = n.now, n.now+n.syncTakes()
+	}
+}
+
+func (n *node) CPU() time.Duration { return n.cpu }
+
+func (r *room) expect(t *testing.T, want string) {
+	t.Helper()
+	if got := fmt.Sprint(r.said); got != "map["+want+"]" {
+		t.Errorf("the nodes have said %s, want [%s]", got, want)
+	}
+	clear(r.said)
+}
+
+func TestAStallIsToldAtOnceAndTakenBack(t *testing.T) {
+	for _, peersIdle := range []bool{false, true} {
+		r := newRoom(8 * time.Second)
+		for _, n := range r.nodes[1:] {
+			n.idle = peersIdle // They must then probe their disks.
+		}
+		since := r.now
+		r.nodes[0].stall(500 * ms)
+		r.run(40 * ms)
+		r.expect(t, "n0:[stalled disk]")
+		if late := r.nodes[1].watch.LatePeer(r.now, since); late != "n0" {
+			t.Errorf("n1 takes %q for late", late)
+		}
+		r.run(470 * ms)
+		if late := r.nodes[0].watch.Lateness(); late.Cause != "" {
+			t.Errorf("after the stall it still says: %v", late)
+		}
+		r.run(time.Second)
+		if late := r.nodes[1].watch.LatePeer(r.now, r.now-100*ms); late != "" {
+			t.Errorf("a second on, n1 takes %q for late", late)
+		}
+	}
+}
+
+func TestAStallIsToldThoughTimersRunLate(t *testing.T) {
+	r := newRoom(8 * time.Second)
+	r.nodes[0].stall(time.Second)
+	for range 10 {
+		r.nodes[0].frozenUntil = r.nodes[0].due + 6*ms
+		r.run(r.nodes[0].frozenUntil + ms - r.now)
+	}
+	r.expect(t, "n0:[stalled disk]")
+}
+
+func TestAStallThatIsSharedIsNobodys(t *testing.T) {
+	r := newRoom(8 * time.Second)
+	for _, n := range r.nodes[1:] {
+		n.idle, n.syncTakes = true, takes(time.Second) // The shared disk has stalled, and they have yet to notice.
+	}
+	r.nodes[0].stall(time.Second)
+	r.run(3 * time.Second)
+	r.expect(t, "")
+}
+
+func TestNoisyPeersRaiseTheLimit(t *testing.T) {
+	r, random := newRoom(0), rand.New(rand.NewPCG(1, 1))
+	for _, n := range r.nodes {
+		n.syncTakes = func() time.Duration { return ms + time.Duration(random.IntN(200)/199*random.IntN(150))*ms }
+	}
+	r.run(time.Minute)
+	r.expect(t, "")
+	r.nodes[0].stall(2 * time.Second)
+	r.run(time.Second)
+	r.expect(t, "n0:[stalled disk]")
+}
+
+func TestALargeEntryMayTakeItsTime(t *testing.T) {
+	r := newRoom(8 * time.Second)
+	r.nodes[0].entryBytes, r.nodes[0].syncTakes = 20<<20, takes(300*ms)
+	r.run(10 * time.Second)
+	r.expect(t, "")
+}
+
+func TestASlowDiskIsLateUntilItIsQuick(t *testing.T) {
+	r := newRoom(8 * time.Second)
+	r.nodes[0].syncTakes = takes(16 * ms)
+	r.run(2 * time.Second)
+	r.expect(t, "n0:[slow disk]")
+	for _, n := range r.nodes {
+		n.idle = true
+	}
+	r.run(10 * time.Second)
+	if r.nodes[0].told != view.SlowDisk {
+		t.Errorf("an idle spell has passed for a cure")
+	}
+	r.nodes[0].syncTakes = takes(ms)
+	if r.run(2 * time.Second); r.nodes[0].told != "" {
+		t.Errorf("its probes are quick, and it still says %q", r.nodes[0].told)
+	}
+}
+
+func TestPauses(t *testing.T) {
+	pause := func(r *room, nodes []*node) {
+		for range 4 {
+			for _, n := range nodes {
+				n.frozenUntil = r.now + 300*ms
+			}
+			r.run(3 * time.Second)
+		}
+	}
+	r := newRoom(8 * time.Second)
+	pause(r, r.nodes)
+	r.expect(t, "")
+
+	r = newRoom(8 * time.Second)
+	r.nodes[0].working, r.nodes[0].entryBytes = true, 20<<20 // It is behind with its own work.
+	pause(r, r.nodes[:1])
+	r.expect(t, "")
+
+	r = newRoom(8 * time.Second)
+	pause(r, r.nodes[:1])
+	r.expect(t, "n0:[pauses]")
+}
+
+func TestANewNodeJudgesNothing(t *testing.T) {
+	r := newRoom(2 * time.Second)
+	r.nodes[0].stall(time.Second)
+	r.run(2 * time.Second)
+	r.expect(t, "")
+}
+
+func TestIdleNodesSendNothing(t *testing.T) {
+	r := newRoom(8 * time.Second)
+	for _, n := range r.nodes {
+		n.idle = true
+	}
+	r.run(3 * time.Second)
+	sent := r.sent
+	if r.run(time.Minute); r.sent != sent {
+		t.Errorf("they sent %d echoes", r.sent-sent)
+	}
+}
+
+func TestAnEchoThatIsCutShortIsRefused(t *testing.T) {
+	e := Echo{Answer: true, Late: true, Asked: time.Hour, Pace: Pace{1, 2, 3, 4, 5, -6}}
+	b := e.Encode()
+	for size := range b {
+		if _, ok := Decode(b[:size]); ok {
+			t.Errorf("%d of its %d bytes have passed", size, len(b))
+		}
+	}
+	if got, ok := Decode(append(b, 7)); !ok || got != e {
+		t.Errorf("it came back as %+v", got)
+	}
+}
