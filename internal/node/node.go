@@ -203,7 +203,8 @@ func Run(ctx context.Context, options Options) error {
 	n.flusher.Start(n.flush)
 	n.server = server.New(server.Options{Name: n.Info.Name, Zone: n.Info.Zone, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users,
 		IsNew: len(n.store.Chains()) == 0, Unserved: n.unserved, Led: n.session.HasLeader,
-		Store: n.store, Loop: n.loop, WriteWindow: n.WriteWindow, DialWakes: n.dialWakes})
+		LatePeer: func(within time.Duration) string { return n.LatePeer(now() - within) },
+		Store:    n.store, Loop: n.loop, WriteWindow: n.WriteWindow, DialWakes: n.dialWakes})
 	n.wakes = n.server.Wakes
 
 	var stop context.CancelFunc
