@@ -28,7 +28,7 @@ type Lateness struct {
 }
 
 func (l Lateness) String() string {
-	const precision = 100 * time.Microsecond
+	const precision = 10 * time.Microsecond
 	what := map[Cause]string{
 		StalledDisk: "its disk stalled for over",
 		SlowDisk:    "its disk is slow, with syncs of",

@@ -1,0 +1,98 @@
+# A late node steps aside, on its own word
+
+The rules are [A1 to A8](../docs/protocol-managers.md#stepping-aside). [The design](commit-and-aside.md) was written first, and this entry says what became of it.
+All figures are from nine nodes and three managers on four cores of a host whose load was two to four times its cores. So they are upper bounds.
+
+## The problem
+
+A write waits for the slowest of five. On 21 real machines two disks stalled by themselves, writes waited up to 13.7 s, and one of those disks was never removed.
+On one machine, a disk with 30 ms syncs made 97% of its cell's writes late for good, and status said that all was well. A disk counted as slow only beyond
+a sixteenth of the lease, for two leases, and its debt drained between stalls.
+
+## What it gains
+
+| One node | Before | Now |
+|---|---|---|
+| Its disk stalls for 0.6 s, with the limit at its least | The whole stall | The slowest write takes 107 to 135 ms (7 stalls, 6,000 operations a second). No error |
+| It stalls for 0.8 s, with the limit where the host's noise put it | 815 ms | 131 to 253 ms (10 stalls, 12,000 a second). No error |
+| It stalls every 3 s | 26% of writes late, for good | Three stalls are felt, as above, and it then stays out |
+| Its syncs take 30 ms | Write p99 of 130 ms, for good | Out after 1.5 to 2.3 s. Write p99 17.0 ms, against 16.8 before the fault |
+| Its syncs take 20 ms, under a light load | Writes 40 ms longer | 4.6 ms, as in the other chains |
+| It pauses for 300 ms in every 3 s | Never acted on | Out at the third pause, after 6 s |
+| All that it sends takes 60 ms longer | Never acted on | Out after 2.7 s. With 30 ms it stayed, beside peers that took 11 ms |
+| It shares one core with eight busy loops | Write p99 of 107 ms | **The same.** See [what is left](#what-is-left) |
+
+The aim of 100 ms was missed on these cores. Of a stall's 120 ms, about:
+
+| ms | Step |
+|--:|---|
+| 23 | The sync is overdue, and the peers have shown that theirs are not |
+| 18 | The notices commit (M11) |
+| 10 | The witnesses store them |
+| 13 | The views commit |
+| 23 | The members adopt 50 views, commit their markers, and report that |
+| 15 to 35 | The managers store that the views have opened, in one commit or two (W5†) |
+| 10 | The map arrives, the head asks for the majority, and replies |
+
+Three of the managers' commits are a third of it. The first trial had one, since it had no notice and dropped the † clause.
+
+## Who judges
+
+| Option | Verdict |
+|---|---|
+| A fixed limit on the node's own sync | The first trial. One busy disk under all nodes made 56 departures for six stalls |
+| The tail names the member whose mark is last | Free, but only in a star, and a late head or tail makes everyone look late |
+| Echoes that wait for a sync, and two accusers | The design. To see a stall in 20 ms, each pair needs an echo about every 10 ms (reasoned). An accusation also gains nothing: a node that cannot speak cannot hand back its promises, so its chains wait out the lease, as they do for silence |
+| **Each node times itself, and echoes carry the figures** | Chosen. A stall is seen by a local timer, so echoes go eight times a second, and at once only when a sync is overdue. No node can have another taken out |
+
+Four things stand between noise and a view:
+
+- **The peers' worst.** The limit is twice the worst delay that the slower peers have had in 16 s of work, and a new node judges nothing for 6 s.
+- **Proof that their disks work now.** Most peers must have begun and ended a sync in the second half of the wait. Idle ones are asked to probe.
+  That they synced the same entry is no proof: a shared disk may have stalled just after.
+- **The node's own standstills** are taken off the wait, and large entries are allowed 20 ms a megabyte.
+- **The notice** is a commit and a sync at most witnesses. So on slow managers or a slow shared disk, the wait grows by itself.
+
+No sound node stepped aside in any run. Those were about 20 minutes of drills and tests, often two clusters at a time on the four cores, most of them on one disk that seven other builds shared.
+With the peers' worst left out, a minute's run had two false claims, and both were taken back before their notices were stored.
+
+**A wrong guess:** the wait first began again at every timer that was 5 ms late. On busy cores that is nearly every timer, and 9 of 12 stalls of 2 s went untold.
+**Another:** a slow disk was first compared with the peers' longest sync of each round. With the syncs of real machines, that puts the limit near 40 ms (reasoned), so it is now their mean.
+
+## It is a quarantine
+
+A second kind of standing would have needed its own terms, learners, floor and status. So stepping aside is M6 with another trigger, a term that starts at 1 s,
+and places that are kept. The planner's part is about 100 lines.
+
+- **A node that stays late is replaced after 15 s,** or in a large cluster after as long as its copies would take, up to `node-wait`. The design said `node-wait` always,
+  which would leave chains short for five minutes where a copy takes a second.
+- **A newcomer still joins as the tail.** Before the tail, it could become the head of a view whose proven member is behind it, and V2 would need a new order. For a minute it is then
+  the tail of all its chains. A return costs one view for each chain, and the slowest write in it took 10 to 65 ms.
+
+## What a short chain costs
+
+| At 1,000 writes a second | Whole | 50 chains of 90 short |
+|---|--:|--:|
+| Write median, ms | 4.2 | 4.5 |
+| Write p99, ms | 12.6 | 16.3 |
+| The managers' cores | 0.07 | 0.32 |
+| The nodes' cores | 1.83 | 1.82 |
+
+That is one run, and W5 is unchanged. The managers' share does not grow with the writes, since they hold at most 1,000 rounds a second, and a third of it is Raft's heartbeats.
+To log a write while the manager is asked would hide the round, and a confirmation that lasted 50 ms would spare most rounds. Either lets a short chain take a write that came after the majority went,
+which the simulator checks, so neither was built.
+
+**In an outage,** the chains that are short by choice refuse writes until the majority is back, even if the disk recovers. With one node of nine aside, all 64 chains served reads and 28 took writes.
+All took writes 2.6 s after the managers' start. One stall exposes a cell to that for its own length, and for 1 to 1.3 s more.
+
+## What is left
+
+- **A node that is starved of CPU is not caught.** Echoes use the link for leases and not the event loop, a timer is excused while the process is at work, and 11 rounds of 12 must be late.
+  Those keep the busiest node of a loaded cluster in its place, and which of them hides the starved one was not found. The kernel's count of time spent waiting for a core would tell the two apart.
+- **Loss of 1% is not caught,** since a node goes by its quickest echo. Nor is a disk that is slow only to read.
+- **Three sick disks of nine within 16 s count as noise,** and later stalls of that length are then waited out.
+- **The old limits for slow disks and late answers stay** (`diskWatch`, and M6's complaints). They alone serve format 10, chains of three, and a node that is late from its own work.
+  They are also what makes the simulator's main story remove a member that still answers. To delete them, first give every story echoes.
+- **A replacement is felt.** As 50 copies began and joined on these cores, the slowest write took 0.4 to 0.6 s.
+- **A map that changes the stored summary waits for the disk** (M5). That is one in 10,000, or a change of the settings, the nodes or the slots. Views still reach the node from its mates (V3).
+- **The Go client gives up a connection** that has been silent for 300 ms, if its node is in no chain. That now includes a node that is aside. No run met it.
