@@ -47,6 +47,8 @@ type Options struct {
 	IsNew bool
 	// Unserved, if set, says why the node can serve nothing, for clients that check its health.
 	Unserved func() error
+	Led      func() bool                       // see backend.Node
+	LatePeer func(within time.Duration) string // see traffic.Observers
 
 	Name    string // the node's
 	Zone    string // as its clients are told, or ""
@@ -96,7 +98,7 @@ type Server struct {
 func New(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MaxClients = cmp.Or(options.MaxClients, footprint.OpenFiles().Clients)
-	node := &backend.Node{Backend: options.Backend, Name: options.Name, Started: time.Now()}
+	node := &backend.Node{Backend: options.Backend, Name: options.Name, Started: time.Now(), Led: options.Led}
 	s := &Server{
 		Options: options,
 		Wakes:   wake.NewBoard(node, options.DialWakes),
@@ -107,6 +109,7 @@ func New(options Options) *Server {
 
 		closedCalls: map[string]traffic.Calls{},
 	}
+	s.shared.Observers.LatePeer = s.LatePeer
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.commands = &redis.Node{
 		Node: node, Zone: s.Zone, MaxClients: s.MaxClients, Unserved: s.Unserved,

@@ -89,6 +89,9 @@ func (r *Replica) Assign(now Time, a *view.Assignment) {
 	if a.View.Number == r.view.Number && a.Recovering && r.isMember() { // C3
 		r.enter(r.view, -1)
 	}
+	if a.View.Number == r.view.Number && !r.isMember() && (!r.learning || a.Recovering) { // R5
+		r.giveUpKeptReplies()
+	}
 	if r.answerWithheld && !r.mayFallBack() {
 		r.answerWithheld, r.majorityInFlight = false, false
 		r.repeatMajorityQuestion()
@@ -127,6 +130,7 @@ func (r *Replica) adopt(v *view.View) {
 func (r *Replica) enter(v *view.View, place int) {
 	wasHead, since, wasProvisional := r.isHead(), r.since(), r.view.Provisional
 	leaving := r.isMember() && place < 0
+	cutOff := leaving && !r.hasLease()
 	r.view, r.place, r.marker = v, place, 0
 	r.publishSlots()
 	r.meetMates()
@@ -142,8 +146,10 @@ func (r *Replica) enter(v *view.View, place int) {
 		r.restartReads() // R5
 	}
 	r.undone = r.failReplies(r.undone, never)
+	if cutOff { // R5. One that still has its lease may be stepping aside (A5).
+		r.giveUpKeptReplies()
+	}
 	if leaving {
-		r.owed = r.failReplies(r.owed, never) // R5
 		r.retire()
 	}
 	if r.isHead() != wasHead {

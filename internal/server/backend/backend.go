@@ -36,6 +36,9 @@ type Backend interface {
 	// Replica returns this node's replica of the chain, or nil. It takes no lock.
 	// The replica need not be a member.
 	Replica(view.ChainID) Replica
+	// Aim returns a glance at a user's key, and asks for its memory. It uses the spare one again, which may be nil.
+	// The glance cannot be opened until the chain's replica has attached it.
+	Aim(spare Glance, id view.ChainID, key []byte) Glance
 	// Now reads the clock that the replicas go by.
 	Now() chain.Time
 	// NoEarlierThanNow is a quicker reading of it, for ConfirmAt.
@@ -62,13 +65,15 @@ type Replica interface {
 	State(together ...[]byte) kv.Reading
 	// Peek is State for a caller that must not wait for the disk.
 	Peek(together ...[]byte) Peek
+	// Expect is a hint that Holds and Write will soon come for the keys. It takes no lock.
+	Expect(keys [][]byte)
 	// Holds reports whether the keys are most likely in memory, and asks for that memory.
 	Holds(keys [][]byte) bool
+	// Attach gives its state to a glance that has been aimed at its chain, and asks for the memory that Admit will read.
+	Attach(Glance)
 	// IsNewcomer reports whether the keys are those of a player who is not in memory, and who was not asked for
 	// until just now. It counts as asking.
 	IsNewcomer(keys [][]byte) bool
-	// Aim returns a glance at a user's key, and asks for its memory. It uses the spare one again, which may be nil.
-	Aim(spare Glance, key []byte) Glance
 	// History returns the applied entries. Like State, it is for a read that has been admitted.
 	History() kv.History
 	// Confirm checks the lease after a read (R1). It takes no lock.
@@ -133,7 +138,12 @@ type Node struct {
 	Backend
 	Name    string
 	Started time.Time
+	// Led, if set, reports whether a manager leads, so that a failover can be expected to end.
+	Led func() bool
 }
+
+// Stranded reports whether the replica's chain has lost a member, and no manager leads that could remove it.
+func (n *Node) Stranded(r Replica) bool { return r.FailingOver() && (n.Led == nil || !n.Led()) }
 
 // Timing returns the cluster's waits. It takes no lock.
 func (n *Node) Timing() view.Timing { return n.Map().Timing() }

@@ -39,7 +39,7 @@ func newDiskPool(node *backend.Node, store Store) *diskPool {
 		d.running.Go(func() {
 			for c := range d.pieces {
 				c.readPiece()
-				c.scriptTurn.Release()
+				c.pieces.scriptTurn.Release()
 				c.Done(nil)
 			}
 		})
@@ -95,13 +95,13 @@ func (d *diskPool) mate(node string) *promptness {
 // It keeps its turn only while it waits for memory, and never while it waits for its client or another node.
 func (p *Pipeline) roomForPiece(c *call) bool {
 	memory := p.shared.Budget.Replies
-	if c.stream != nil || !c.request.HasScript() {
+	if c.pieces.stream != nil || !c.request.HasScript() {
 		return !p.pausing(c.lane) && p.makeRoom(c, memory)
 	}
 	turns, _ := p.shared.disk.scriptTurns.LoadOrStore(c.request.User().Name(), wait.NewSemaphore(scriptMakers))
 	if p.pausing(c.lane) || !p.placeReply(c) {
-		c.scriptTurn.Release()
-	} else if p.claim(c, &c.scriptTurn, turns.(*wait.Semaphore), 1) {
+		c.pieces.scriptTurn.Release()
+	} else if p.claim(c, &c.pieces.scriptTurn, turns.(*wait.Semaphore), 1) {
 		return p.claim(c, &c.claim, memory, c.room)
 	}
 	c.claim.Release()
@@ -111,36 +111,15 @@ func (p *Pipeline) roomForPiece(c *call) bool {
 func (p *Pipeline) sendToDisk(c *call) {
 	c.atDisk = true
 	p.resume(c)
-	if c.reading && c.step == readDisk {
+	if c.reading && c.read.step == readDisk {
 		p.conn.Counters.FromDisk.Add(1)
 	}
 	switch d := p.shared.disk; {
-	case c.reading && c.step != readDisk:
+	case c.reading && c.read.step != readDisk:
 		d.pieces <- c
 	case c.reading && !c.replica.Holds(c.Keys()):
 		d.forMisses.add(c, c == p.front, p.now)
 	default:
 		d.forOthers.add(c, c == p.front, p.now)
-	}
-}
-
-// sendToHead gives a call to the local head, by way of a disk reader if its keys are not in memory.
-// The head runs one write at a time, under its lock, so a wait for the disk there would be everyone's.
-func (p *Pipeline) sendToHead(c *call) {
-	if !c.replica.Holds(c.Keys()) {
-		p.sendToDisk(c)
-	}
-	if l := c.lane; c.atDisk || len(l.unsent) > 0 {
-		l.unsent = append(l.unsent, c)
-	} else {
-		c.replica.Write(c)
-	}
-}
-
-func (l *slotLane) sendFetched() {
-	for len(l.unsent) > 0 && !l.unsent[0].atDisk {
-		c := l.unsent[0]
-		l.unsent = l.unsent[1:]
-		c.replica.Write(c)
 	}
 }

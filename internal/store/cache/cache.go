@@ -9,10 +9,8 @@
 package cache
 
 import (
-	"hash/maphash"
 	"math/bits"
 	"slices"
-	"sync/atomic"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
@@ -31,11 +29,10 @@ const (
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	seed   maphash.Seed
 	arena  *arena
 	shards []shard // a power of two of them
 	// tables has each shard's list of its table's pages, by which a slot can be asked for with no lock.
-	tables [maxShards]atomic.Pointer[array]
+	tables [maxShards]sharedTable
 }
 
 // New reserves the memory. The system supplies it as it is first used.
@@ -48,7 +45,7 @@ func New(bytes int64) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cache{seed: maphash.MakeSeed(), arena: arena, shards: make([]shard, count)}
+	c := &Cache{arena: arena, shards: make([]shard, count)}
 	for i := range c.shards {
 		c.shards[i].pool = pool{arena: arena, left: pagesEach}
 		c.shards[i].published = &c.tables[i]
@@ -72,14 +69,14 @@ const (
 )
 
 func (c *Cache) locate(chain view.ChainID, key []byte) (*shard, name) {
-	shard, name := c.hash(chain, key)
-	return &c.shards[shard], name
+	shard, hash := c.hash(chain, key)
+	return &c.shards[shard], name{chain, key, hash}
 }
 
-func (c *Cache) hash(chain view.ChainID, key []byte) (shard int, _ name) {
+func (c *Cache) hash(chain view.ChainID, key []byte) (shard int, hash uint32) {
 	const golden = 0x9e3779b97f4a7c15 // spreads the chain over all bits
-	hash := maphash.Bytes(c.seed, key) + uint64(chain)*golden
-	return int(hash) & (len(c.shards) - 1), name{chain, key, uint32(hash >> 32)}
+	both := hashOf(key) + uint64(chain)*golden
+	return int(both) & (len(c.shards) - 1), uint32(both >> 32)
 }
 
 // Get returns a copy of the value, for which it appends to the buffer. A key that is read is evicted later.
