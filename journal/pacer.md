@@ -1,7 +1,7 @@
 # One pacer for background I/O
 
 **Decision: every long job names the rate that it needs, and one pacer grants them all a share that falls as the log's syncs slow down** (`internal/store/pacer`).
-Sweeps follow one another without a pause. A save is [still written twice](#writing-a-save-once), and [`large.go` stays](#the-cache-of-large-keys).
+Sweeps follow one another without a pause. A save was [still written twice](#writing-a-save-once) (but see [the later design](writing-a-save-once.md)), and [`large.go` stays](#the-cache-of-large-keys).
 
 Every figure here is from a shared machine with a load average of 90 to 170 on 32 cores, one run each unless it says otherwise. Bytes can be trusted. Times are hints.
 

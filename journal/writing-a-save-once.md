@@ -1,0 +1,79 @@
+# Writing a save once
+
+**Decision: a segment of the log can be a blob file too, by a hard link, and emptied blob files become segments** (`store/sharing.go`, `wal/share.go`, `blob/adopt.go`).
+A node writes 2.07 bytes for each one that it logs, in place of 2.8. **The aims were 1.7, and a folder of 1.4 times its live data. Both are missed.**
+
+## The problem
+
+At the peak with real saves, five nodes wrote 444 MB/s to their one disk, and made it discard 252. The disk could not keep that up with no Picket either: a bare
+`fdatasync` took over 10 ms in 214 of the 230 seconds that missed the write limit, and in 2 of the 198 that kept it. Only taking bytes off the disk had helped.
+Of the 2.85 bytes written for each byte of entries, 1.05 were the log, 0.84 the values' second copy, and 0.42 the sweeps' moves.
+
+## The options
+
+| | Bytes | Judged |
+|---|--:|---|
+| Log a reference, and sync a blob file | 15 to 19% fewer | [Built earlier](pacer.md#writing-a-save-once). It tripled a sync |
+| The log is one ring, and a cleaner rewrites its oldest part | 6 to 9% fewer | Built in the prototype. The cleaner cannot choose the emptiest part |
+| Rename a retired segment into the blob folder | As below | References are made long before that, so they would need a second form, and the feed could not link the file |
+| **Give the segment a second name before its first frame** | **26% fewer** | Built. References, the feed's links, sweeps, pins, mending and copies need no change |
+| The same, but sweeps punch holes in place of moving values | About 1.6 (reasoned) | **Not built.** It alone could meet both aims. But no file could be reused, so every sync would carry metadata, and each overwritten save would be a small discard |
+
+## One rule, which the file system keeps
+
+The log, the store and the feed each keep a file for their own time, and any of them may be the last. I first meant to put the blob file's number in the segment's name,
+and to ask the feed for its links. That is three records of one fact, and a crash or a copy of the folder can set them apart.
+
+**A file is written over only while the log has its only name.** So a start needs no new recovery, and no file has a new layout. Two things make the count final:
+
+- A name that is removed can come back in a power cut, so both other folders are synced first.
+- A reader of the feed may still have the file open, so those are waited for. The store's own readers have ended before it gives up its name.
+
+`e1856781` recycles a segment without looking, so nothing is shared before format 11. A reused file gets a new salt, so nothing in it passes for a frame.
+A purge first empties the log's free files, and until it ends the log neither takes nor shares any. A shared file always has garbage, so a purge always rewrites it.
+
+## When it pays (reasoned)
+
+- **The rest of a shared segment is garbage from the start.** With few saves, sweeps would copy them out at once. Hence two thirds; the main job has 80%.
+- **A new segment costs its zeros,** 1.05, which is more than the copy that it saves. So a store that only grows goes on as before, with large and full files. It shares as much as sweeps have freed.
+- **A flood gets no zeros,** and so shares from its first seconds.
+- **Segments are small,** so there may be only 4,096 blob files, or 128 GB of shared ones. A node with more young saves than that shares only a part.
+
+## Measured
+
+One node took all 25,000 writes a second of the peak, as each of five does, with 25,000 players (1.15 GB of saves) and a feed of 256 MiB. Its disk was a loop device of its own, with ext4 and `discard`,
+and the first two rows are that device's counters. The others are the sizes of new files. It is one run of each, for 45 s after 75, of one build with and without sharing. Both ledgers were correct.
+
+| MB/s, for 31 of entries | Without | With |
+|---|--:|--:|
+| **Written to the device** | **86.8** | **64.4** |
+| Discarded, as the device counts it | 86.8 | 63.9 |
+| Segments | 32.7 | 32.6, all shared |
+| Other blob files: new values, and moves | 39.3 | 16.5, all moves |
+| Tables | 7.0 | 7.0 |
+| The feed | 3.8 | 3.8 |
+| The log's note, and the file system | 4.0 | 4.5 |
+| The folder, GB: mean and most | 3.38, 3.63 | 2.87, 3.06 |
+| Cores | 1.36 | 1.23 |
+
+An earlier pair, in which no compaction fell, wrote 74.8 and 63.1 MB/s, for 24,000 and 26,000 writes a second, and discarded 139 and 46. That build still had the fault below.
+The device counts two to three times the discards that the deleted files explain, and I did not find out why. The cores were shared, so the last row is a hint.
+
+**Latency was not measured.** Four runs on the real disk were spoilt by a host with a load average of 180. A shared segment is written through the page cache, since its values are about to be read.
+[An earlier trial](log-placement.md#measured) found such a sync no slower. The flood of 100 KB saves on five nodes ran on three cores, which it saturates: writes waited 8.7 s, against 9.2 before.
+
+## What went wrong
+
+**I compared the values that had been applied by the time a spare was ready with the size of the segment before it.** A spare that was late saw too many, and the next too few.
+So sharing stopped at random, most often just as a sweep offered its files. A test in which only 72% of the saves were written once showed it. Both are now counted over the same time.
+
+The test of purging, with a power cut added, found that a purge did not sync the removal of its old tables and blob files. It does now.
+
+## What stands in the way
+
+- **Moves are 0.53.** Moved values now have files to themselves, which [gains nothing](fewer-bytes.md#sweeps-are-not-the-lever) when every player is active. With no moves the figure would be 1.55.
+  Less garbage means more moves, so the two aims pull apart: files of 1.4 times their live bytes would about double them (reasoned). Only punching holes escapes that.
+- Files of moved values are still made new, and a third of the emptied files are deleted.
+- The price: damage to a shared file takes a value together with its entry, so the node's own log cannot mend it. Its peers do.
+
+It added about 480 lines, and 640 of tests.
