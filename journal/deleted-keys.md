@@ -11,4 +11,4 @@ On a quiet node, 63 MB of 108 were left two minutes after their small keys had b
 | **Count the tables' tombstones,** and the bytes under deleted ranges | Built. The tables record both. It takes keys to be of one size |
 
 Request IDs are left out, since they expire as ranges. An idle cluster is not flushed each minute: it takes 256 KiB of entries. A compaction is followed by a rest of twenty times its length.
-In the test, 4 MB of keys shrink to under a third within three minutes of deleting three quarters. It has not been run on a large store.
+In the test, 4 MB of keys shrink to under a third within three such turns of deleting three quarters. It has not been run on a large store.

@@ -76,4 +76,4 @@ The test of purging, with a power cut added, found that a purge did not sync the
 - Files of moved values are still made new, and a third of the emptied files are deleted.
 - The price: damage to a shared file takes a value together with its entry, so the node's own log cannot mend it. Its peers do.
 
-It added about 480 lines, and 640 of tests.
+It added about 450 lines, and 620 of tests.

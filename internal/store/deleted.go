@@ -16,18 +16,25 @@ const (
 
 // freeDeletedWhenDue runs until ctx ends. It gives back the room of deleted keys, which a node with few writes would keep for good.
 func (s *Store) freeDeletedWhenDue(ctx context.Context) {
-	var flushedAt int64 // what had been logged by then
+	var flushed int64
 	for rest := lookForDeleted; wait.Sleep(ctx, wait.Round(rest)); {
-		began, logged := time.Now(), s.space.everLogged.Load()
-		if !s.loading.Load() && s.roomToFlush() && s.roomToCompact() {
-			// This comes first, since Pebble takes a moment to count what a new table has.
-			s.engine.FreeDeleted(ctx)
-			if logged-flushedAt >= worthFlushing {
-				s.writeBackAll()
-				s.engine.FlushAtPace(ctx)
-				flushedAt = logged
-			}
-		}
+		began := time.Now()
+		flushed = s.freeDeleted(ctx, flushed)
 		rest = max(lookForDeleted, 20*time.Since(began))
 	}
+}
+
+// freeDeleted is told how much had been logged at its last flush, and returns the same.
+func (s *Store) freeDeleted(ctx context.Context, flushed int64) int64 {
+	if s.loading.Load() || !s.roomToFlush() || !s.roomToCompact() {
+		return flushed
+	}
+	s.engine.FreeDeleted(ctx) // First, since Pebble takes a moment to count what a new table has.
+	logged := s.space.everLogged.Load()
+	if logged-flushed < worthFlushing {
+		return flushed
+	}
+	s.writeBackAll()
+	s.engine.FlushAtPace(ctx)
+	return logged
 }

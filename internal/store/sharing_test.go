@@ -125,11 +125,34 @@ func (fs watchedNames) Rename(from, to string) error {
 	return fs.FS.Rename(from, to)
 }
 
+// unsynced spares a test that cuts no power the syncs of a busy disk.
+type unsynced struct{ vfs.FS }
+
+type unsyncedFile struct{ vfs.File }
+
+func (unsyncedFile) Sync() error     { return nil }
+func (unsyncedFile) SyncData() error { return nil }
+
+func (fs unsynced) OpenDir(name string) (vfs.File, error) {
+	f, err := fs.FS.OpenDir(name)
+	return unsyncedFile{f}, err
+}
+
+func (fs unsynced) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	return unsyncedFile{f}, err
+}
+
+func (fs unsynced) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.OpenReadWrite(name, category, opts...)
+	return unsyncedFile{f}, err
+}
+
 // This one runs on the real disk, and leaves the choices to the store.
 func TestSavesThatReplaceOthersAreWrittenOnce(t *testing.T) {
 	t.Parallel()
 	var ops fileOps
-	opts := saverOptions(ops.watch(newToldFS(vfs.Default, toldSize)), 8)
+	opts := saverOptions(ops.watch(newToldFS(unsynced{vfs.Default}, toldSize)), 8)
 	opts.Dir = t.TempDir()
 	s := newSaver(t, opts, nil)
 	defer s.Close()
