@@ -54,7 +54,7 @@ type NodeCommand struct {
 	WriteWindow ByteSize `default:"512KiB" help:"The bytes of writes that this node's busy clients usually have under way together; it grows by itself while purchases are quick. Raise it if a write takes over 50 ms even on a quiet cluster."`
 	// Round trades a write's latency for CPU: a write takes about two rounds, and has 25 ms (journal/schedule.md).
 	// The default is long since no player notices 10 ms. Shorten it if clients wait for one write after another, and there is CPU to spare.
-	Round time.Duration `default:"5ms" help:"How often a busy node syncs its log and passes writes on; 0 for at once. Shorter rounds make writes quicker, and cost more CPU. Give every node the same."`
+	Round time.Duration `default:"5ms" env:"XROUND" help:"How often a busy node syncs its log and passes writes on; 0 for at once. Shorter rounds make writes quicker, and cost more CPU. Give every node the same."`
 	nodeSecurity
 	relayFlag
 }

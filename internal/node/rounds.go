@@ -8,6 +8,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/eventloop"
+	"github.com/tallow-arcade/picket/internal/sys/pace"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
@@ -27,6 +28,8 @@ type rounds struct {
 	missed  bool // there has been an exchange since the log was last let go
 	stopped bool
 }
+
+var xatonce = pace.Knob("XATONCE", 0) > 0
 
 // links are a node's, as its rounds use them.
 type links interface {
@@ -55,7 +58,7 @@ func (n *node) afterSync(entries int) {
 		v := n.View(u.replica.id)
 		return !v.Star || len(v.Members) == 1
 	})
-	n.rounds.afterSync(n.synced, entries, atOnce)
+	n.rounds.afterSync(n.synced, entries, atOnce || xatonce)
 	n.synced = n.synced[:0]
 }
 

@@ -53,6 +53,7 @@ type Loop struct {
 	poller   *poller     // nil until a connection needs one
 	watchdog *time.Timer // nil while nothing has run for a whole period
 	closed   bool
+	putOff time.Duration
 
 	crew             crew
 	helpers, resting int // those at work, and the others
@@ -63,6 +64,8 @@ type Loop struct {
 	coalescer coalescer
 	timing
 }
+
+var xwatch = pace.Knob("XWATCH", 0)
 
 // role is what kind of goroutine runs a task.
 type role uint8
@@ -293,6 +296,9 @@ func (l *Loop) take(as role) *Task {
 	l.running = append(l.running, t)
 	if l.watchdog == nil {
 		l.watchdog = time.AfterFunc(stallAfter, l.watch)
+	} else if xwatch > 0 && len(l.running) == 1 && l.now-l.putOff >= time.Millisecond {
+		l.putOff = l.now
+		l.watchdog.Reset(2 * stallAfter)
 	}
 	return t
 }
@@ -370,6 +376,9 @@ func (l *Loop) watch() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Since(l.epoch)
+	if l.watchdog == nil {
+		return
+	}
 	if len(l.running) == 0 && now-l.now >= stallAfter {
 		l.watchdog = nil
 		return

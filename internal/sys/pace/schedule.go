@@ -1,12 +1,24 @@
 package pace
 
-import "time"
+import (
+	"os"
+	"time"
+)
 
-const (
+func Knob(name string, d time.Duration) time.Duration {
+	if v, err := time.ParseDuration(os.Getenv(name)); err == nil {
+		return v
+	}
+	return d
+}
+
+var lead = Knob("XLEAD", 0)
+
+var (
 	// LongestBeat is the longest that a client's input waits to be read. A read has 5 ms in all.
-	LongestBeat = 1700 * time.Microsecond
+	LongestBeat = Knob("XBEAT", 1700*time.Microsecond)
 	// grace is how long a beat waits for work that is under way.
-	grace = 500 * time.Microsecond
+	grace = Knob("XGRACE", 500*time.Microsecond)
 	// loneAfter so long with never two entries in a sync, the writes are taken to be one caller's.
 	loneAfter = 250 * time.Millisecond
 )
@@ -90,6 +102,10 @@ func (s *Schedule) Beat(now time.Duration, busy bool) (beat, sync bool) {
 		now -= grace
 	}
 	last := s.began
+	if lead > 0 && s.stage == exchanged && now/s.beat == last/s.beat && (now+lead)/s.beat != last/s.beat {
+		s.stage, s.inRounds = synced, s.writes.Observe(now, 0)
+		return false, true
+	}
 	if s.stage == inTurn || now/s.beat == last/s.beat || now < last && last-now <= s.beat {
 		return false, false
 	}
@@ -118,6 +134,8 @@ func (s *Schedule) Rest(now time.Duration) time.Duration {
 	next := s.began - s.began%s.beat + s.beat
 	if s.stage == inTurn {
 		next = s.turnEnds
+	} else if s.stage == exchanged {
+		next -= lead
 	}
 	return min(next-now, s.beat)
 }
