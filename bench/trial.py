@@ -19,7 +19,7 @@ def one(load):
     if setting('ROUND_TRIP'): enter_own_network()
     with Cluster('x') as c:
         c.start(cache='1GiB')
-        b = c.bench(**dict(players=10000, save_bytes=256, rate=625000, warmup='2s', duration='4s') | LOADS[load])
+        b = c.bench(**dict(players=10000, save_bytes=256, rate=625000, warmup='2s', duration='3s') | LOADS[load])
         n = c.nodes[1]
         def s(): return [time.time(), 0 if c.tls else n.metric('reads_awaited_total'), sleeps(n.pid)]
         b.await_second(1); a = s(); b.await_second(3); z = s()
@@ -35,17 +35,20 @@ def lane(jobs, cores, host, tmp):
         if 'old' in words: env['SERVER'] = str(HERE.parent / 'start/bin/picket')
         argv = [HERE / 'bench/measure', 'hot-key'] if load == 'hot' else [sys.executable, __file__, load]
         try:
-            out = subprocess.run(['taskset', '-c', cores, *argv], env=env | dict(SHAPES='4x128', ROUNDS='3'), capture_output=True, text=True, timeout=40)
-            print(job + ':', (out.stdout + out.stderr).strip()[-170:], flush=True)
+            out = subprocess.run(['taskset', '-c', cores, *argv], env=env | dict(SHAPES='4x128', ROUNDS='2'), capture_output=True, text=True, timeout=40)
+            print(job + ':', (out.stdout + out.stderr).strip()[-200:][:130], flush=True)
         except subprocess.TimeoutExpired:
             print(job, 'timed out', flush=True)
-A = ['peak old', 'peak', 'peak XBEAT=2ms XROUND=6ms', 'peak XBEAT=1.5ms XROUND=6ms', 'peak XBEAT=2ms XROUND=4ms',
-     'peak XBEAT=1ms', 'peak XATONCE=1s', 'peak XLEAD=200us', 'peak XWATCH=1s', 'peak XGRACE=0s']
-B = [f'{x}{y}' for x in ['K', 'peak ROUND_TRIP=1ms', 'heavy', 's35', 's100', 's300', 'reads', 'writes', 'few', 'some', 'peak TLS=1', 'hot'] for y in (' old', '')] + ['peak ROUND_TRIP=1ms XATONCE=1s']
+A = ['peak', 'peak XBEAT=1.7ms', 'peak XGRACE=0s', 'peak XBEAT=1.5ms XROUND=6ms', 'peak XATONCE=1s', 'peak XROUND=3.75ms', 'peak XLEAD=0s', 'peak XBEAT=1ms']
+R = 'peak ROUND_TRIP=1ms'
+B = [f'{x}{y}' for x in ['s35', 's100', 's300', 's100 GOMAXPROCS=2'] for y in ('', ' XNOCO=1s')] + [
+    'K old', 'K XNOCO=1s', 'heavy old', 'heavy', R + ' old', R, R + ' XATONCE=1s', 'some old', 'some', 'few XNOCO=1s', 'few old', 'reads old', 'reads XNOCO=1s',
+    'hot ROUND_TRIP=1ms old', 'hot ROUND_TRIP=1ms', 'peak TLS=1']
 if sys.argv[1] == 'slot':
     count = Path('/tmp/slot'); i = len(count.read_text()) if count.exists() else 0; count.write_text('x' * (i + 1))
     import threading
-    t = threading.Thread(target=lane, args=(B[4 * i:4 * i + 4 + (i == 5)], '16-31', '127.0.0.164', '/dev/shm')); t.start()
-    lane(A[i % 2::2], '0-15', '127.0.0.163', '/tmp'); t.join()
+    t = threading.Thread(target=lane, args=(B[4 * i:4 * i + 4], '16-31', '127.0.0.164', '/dev/shm')); t.start()
+    jobs = A[i % 2::2]; lane(jobs[i // 2:] + jobs[:i // 2], '0-15', '127.0.0.163', '/tmp'); t.join()
+    lane(['lone' if i % 2 else 'lone old'], '0-31', '127.0.0.163', '/tmp')
 else:
     one(sys.argv[1])

@@ -25,7 +25,8 @@ type rounds struct {
 
 	mu      sync.Mutex
 	untold  []upcoming
-	missed  bool // there has been an exchange since the log was last let go
+	awaited []*replica // of the last exchange, whose keys may still be dirty
+	missed  bool       // there has been an exchange since the log was last let go
 	stopped bool
 }
 
@@ -46,7 +47,7 @@ func (n *node) startRounds() {
 
 func newRounds(loop *eventloop.Loop, period time.Duration, links links, tell func([]upcoming)) *rounds {
 	r := &rounds{loop: loop, links: links, tell: tell, maySync: wait.NewSignal()}
-	loop.KeepRounds(period, r.exchange, r.beginSync)
+	loop.KeepRounds(period, r)
 	return r
 }
 
@@ -80,15 +81,31 @@ func (r *rounds) afterSync(synced []upcoming, entries int, atOnce bool) {
 	}
 }
 
-func (r *rounds) exchange() {
+// These methods make rounds an eventloop.Rounds.
+
+func (r *rounds) Exchange() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.missed = true
+	r.missed, r.awaited = true, r.awaited[:0]
+	for _, u := range r.untold {
+		r.awaited = append(r.awaited, u.replica)
+	}
 	r.tellUntold()
 	r.links.holdLinks(false)
 }
 
-func (r *rounds) beginSync(inRounds bool) {
+func (r *rounds) Settled() bool {
+	if !r.mu.TryLock() {
+		return false
+	}
+	defer r.mu.Unlock()
+	for last := len(r.awaited) - 1; last >= 0 && r.awaited[last].gate.Clean(); last-- {
+		r.awaited[last], r.awaited = nil, r.awaited[:last]
+	}
+	return len(r.awaited) == 0
+}
+
+func (r *rounds) BeginSync(inRounds bool) {
 	r.maySync.Wake()
 	r.links.holdLinks(inRounds)
 }

@@ -1,6 +1,10 @@
 package eventloop
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallow-arcade/picket/internal/sys/pace"
+)
 
 const (
 	shortestPeriod = 100 * time.Microsecond // A shorter sleep would cost as much as it saves.
@@ -33,7 +37,7 @@ func (c *coalescer) noteInput(now time.Duration, previous *time.Duration) {
 // rest returns how long to sleep before the next poll, if that is above 0.
 func (c *coalescer) rest(now time.Duration) time.Duration {
 	period := min(c.gap/periodDivisor, longestPeriod)
-	if period < shortestPeriod || period < 3*c.spacing || c.inputAt != c.polledAt || c.more {
+	if pace.NoCoalescer || period < shortestPeriod || period < 3*c.spacing || c.inputAt != c.polledAt || c.more {
 		return 0
 	}
 	return c.polledAt + period - now

@@ -53,7 +53,6 @@ type Loop struct {
 	poller   *poller     // nil until a connection needs one
 	watchdog *time.Timer // nil while nothing has run for a whole period
 	closed   bool
-	putOff time.Duration
 
 	crew             crew
 	helpers, resting int // those at work, and the others
@@ -64,8 +63,6 @@ type Loop struct {
 	coalescer coalescer
 	timing
 }
-
-var xwatch = pace.Knob("XWATCH", 0)
 
 // role is what kind of goroutine runs a task.
 type role uint8
@@ -202,7 +199,6 @@ func (l *Loop) pause(idle bool) {
 			p.ring() // so that it only passes through
 			left = never
 		}
-		keepCore = keepCore || l.asleep && l.onBeat
 		l.unlocked(func() { p.await(keepCore, left) })
 		if !l.asleep {
 			p.silence()
@@ -235,7 +231,7 @@ func (l *Loop) poll(w *worker) bool {
 	if l.closed {
 		return !l.ready.empty()
 	}
-	beat, sync := l.keepTime()
+	beat := l.keepTime()
 	if p := l.poller; p != nil {
 		patientToo := l.onBeat && (beat || l.coalescer.more)
 		l.mu.Unlock()
@@ -249,12 +245,10 @@ func (l *Loop) poll(w *worker) bool {
 		}
 		l.schedule(t)
 	}
-	if sync { // after the links, whose entries it is to have
-		l.schedule(l.beginSync)
-	}
 	clear(w.events.tasks)
 	w.events.tasks = w.events.tasks[:0]
 	l.coalescer.more = w.events.full()
+	l.maybeSync()
 	l.maybeExchange()
 	return !l.ready.empty()
 }
@@ -296,9 +290,6 @@ func (l *Loop) take(as role) *Task {
 	l.running = append(l.running, t)
 	if l.watchdog == nil {
 		l.watchdog = time.AfterFunc(stallAfter, l.watch)
-	} else if xwatch > 0 && len(l.running) == 1 && l.now-l.putOff >= time.Millisecond {
-		l.putOff = l.now
-		l.watchdog.Reset(2 * stallAfter)
 	}
 	return t
 }
@@ -376,9 +367,6 @@ func (l *Loop) watch() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Since(l.epoch)
-	if l.watchdog == nil {
-		return
-	}
 	if len(l.running) == 0 && now-l.now >= stallAfter {
 		l.watchdog = nil
 		return

@@ -49,7 +49,7 @@ func forceBeat(l *Loop, on bool) {
 	l.readClock()
 	l.pace = pace.NewSchedule(0)
 	for ago := 3 * time.Second; on && ago >= 0; ago -= 10 * time.Millisecond {
-		l.pace.Beat(l.dayAtEpoch+l.now-ago, false)
+		l.pace.Beat(l.dayAtEpoch + l.now - ago)
 		l.pace.NoteRequests(1000)
 	}
 }
