@@ -54,7 +54,7 @@ type NodeCommand struct {
 	WriteWindow ByteSize `default:"512KiB" help:"The bytes of writes that this node's busy clients usually have under way together; it grows by itself while purchases are quick. Raise it if a write takes over 50 ms even on a quiet cluster."`
 	// Round trades a write's latency for CPU: a write takes about two rounds, and has 25 ms (journal/schedule.md).
 	// The default is long since no player notices 10 ms. Shorten it if clients wait for one write after another, and there is CPU to spare.
-	Round time.Duration `default:"5ms" env:"XROUND" help:"How often a busy node syncs its log and passes writes on; 0 for at once. Shorter rounds make writes quicker, and cost more CPU. Give every node the same."`
+	Round time.Duration `default:"5ms" help:"How often a busy node syncs its log and passes writes on; 0 for at once. Shorter rounds make writes quicker, and cost more CPU. Give every node the same."`
 	nodeSecurity
 	relayFlag
 }
@@ -75,9 +75,6 @@ func (c *NodeCommand) Help() string {
 
 // Run runs the node on this machine's own network and disk.
 func (c *NodeCommand) Run(ctx context.Context) error {
-	if os.Getpid() == 1 {
-		return runAsInit(ctx)
-	}
 	return c.RunIn(ctx, Environment{Network: transport.TCP{}, FS: vfs.Default})
 }
 
@@ -101,19 +98,16 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	logger := slog.With("node", c.Name)
 	go hangups.reload(network, users, logger)
 	ctx, leave := awaitSignals(signalled)
-	onWill, dismissWatcher := c.watchForExit(logger)
 
-	err = node.Run(ctx, node.Options{
+	return node.Run(ctx, node.Options{
 		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone, Region: c.Region},
 		Listen: c.Listen.String(), Managers: c.Managers, Dir: c.Dir,
 		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate), ScrubEvery: c.ScrubEvery, WriteWindow: int(c.WriteWindow), Round: c.Round,
 		Feed:    feed.Limits{Retention: max(c.FeedRetention, 0), Bytes: int64(c.FeedSize)},
 		Network: network, FS: env.FS, Deaf: env.Deaf, ClockSkew: env.ClockSkew, ClientTLS: clientTLS, Users: users,
-		Logger: logger, Leave: leave, OnWill: onWill,
+		Logger: logger, Leave: leave,
 		Crash: func(err error) { crash(processLog.lastWords().With("node", c.Name), err) },
 	})
-	dismissWatcher() // Not deferred, since a panic is what it is for.
-	return err
 }
 
 // awaitSignals returns a context that ends on SIGINT, and a channel that SIGTERM closes.

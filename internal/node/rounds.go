@@ -8,7 +8,6 @@ import (
 	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/eventloop"
-	"github.com/tallow-arcade/picket/internal/sys/pace"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
@@ -25,12 +24,9 @@ type rounds struct {
 
 	mu      sync.Mutex
 	untold  []upcoming
-	awaited []*replica // of the last exchange, whose keys may still be dirty
-	missed  bool       // there has been an exchange since the log was last let go
+	missed  bool // there has been an exchange since the log was last let go
 	stopped bool
 }
-
-var xatonce = pace.Knob("XATONCE", 0) > 0
 
 // links are a node's, as its rounds use them.
 type links interface {
@@ -47,7 +43,7 @@ func (n *node) startRounds() {
 
 func newRounds(loop *eventloop.Loop, period time.Duration, links links, tell func([]upcoming)) *rounds {
 	r := &rounds{loop: loop, links: links, tell: tell, maySync: wait.NewSignal()}
-	loop.KeepRounds(period, r)
+	loop.KeepRounds(period, r.exchange, r.beginSync)
 	return r
 }
 
@@ -59,7 +55,7 @@ func (n *node) afterSync(entries int) {
 		v := n.View(u.replica.id)
 		return !v.Star || len(v.Members) == 1
 	})
-	n.rounds.afterSync(n.synced, entries, atOnce || xatonce)
+	n.rounds.afterSync(n.synced, entries, atOnce)
 	n.synced = n.synced[:0]
 }
 
@@ -81,31 +77,15 @@ func (r *rounds) afterSync(synced []upcoming, entries int, atOnce bool) {
 	}
 }
 
-// These methods make rounds an eventloop.Rounds.
-
-func (r *rounds) Exchange() {
+func (r *rounds) exchange() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.missed, r.awaited = true, r.awaited[:0]
-	for _, u := range r.untold {
-		r.awaited = append(r.awaited, u.replica)
-	}
+	r.missed = true
 	r.tellUntold()
 	r.links.holdLinks(false)
 }
 
-func (r *rounds) Settled() bool {
-	if !r.mu.TryLock() {
-		return false
-	}
-	defer r.mu.Unlock()
-	for last := len(r.awaited) - 1; last >= 0 && r.awaited[last].gate.Clean(); last-- {
-		r.awaited[last], r.awaited = nil, r.awaited[:last]
-	}
-	return len(r.awaited) == 0
-}
-
-func (r *rounds) BeginSync(inRounds bool) {
+func (r *rounds) beginSync(inRounds bool) {
 	r.maySync.Wake()
 	r.links.holdLinks(inRounds)
 }

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/server/eventloop"
 )
 
@@ -15,8 +14,7 @@ const roundPeriod = 3 * time.Millisecond
 // roundsRig stands in for a node's log, links and replicas, around a real loop. Each entry also queues a message.
 type roundsRig struct {
 	*rounds
-	lines  bool
-	synced []upcoming // by each sync
+	lines bool
 
 	mu       sync.Mutex
 	backlog  int
@@ -35,7 +33,6 @@ type roundsCounts struct {
 func newRoundsRig(t *testing.T) *roundsRig {
 	r, loop := new(roundsRig), eventloop.New()
 	r.rounds = newRounds(loop, roundPeriod, r, r.hear)
-	r.synced = []upcoming{{replica: &replica{gate: new(chain.Gate)}}}
 	t.Cleanup(loop.Close)
 	return r
 }
@@ -101,7 +98,7 @@ func (r *roundsRig) run(gap, syncTakes, length time.Duration) (counts roundsCoun
 		if entries > 0 {
 			time.Sleep(syncTakes)
 			r.locked(func() { r.syncs, r.unheard, r.syncedAt = r.syncs+1, r.unheard+1, time.Now() })
-			r.afterSync(r.synced, entries, r.lines)
+			r.afterSync(make([]upcoming, 1), entries, r.lines)
 		}
 	}
 	r.locked(func() { counts = r.roundsCounts })
@@ -121,7 +118,7 @@ func TestABusyNodeTellsOfEachSyncOnTheNextRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRoundsRig(t)
 		c := r.run(200*time.Microsecond, 300*time.Microsecond, time.Second)
-		if c.syncs < 332 || c.syncs > 336 || c.toldAtOnce > 0 || c.toldOnRound < c.syncs-1 || c.longestWait > roundPeriod*3/4 {
+		if c.syncs < 332 || c.syncs > 336 || c.toldAtOnce > 0 || c.toldOnRound < c.syncs-1 || c.longestWait > roundPeriod/2 {
 			t.Errorf("333 rounds gave %+v", c)
 		}
 
@@ -138,7 +135,7 @@ func TestASyncThatMissesItsRoundIsToldAtOnce(t *testing.T) {
 	for _, syncTakes := range []time.Duration{2300 * time.Microsecond, 21100 * time.Microsecond} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newRoundsRig(t).run(200*time.Microsecond, syncTakes, time.Second)
-			if c.syncs < int(time.Second/max(syncTakes, roundPeriod))-1 || c.toldAtOnce < c.syncs-1 || c.longestWait > roundPeriod*3/4 {
+			if c.syncs < int(time.Second/max(syncTakes, roundPeriod))-1 || c.toldAtOnce < c.syncs-1 || c.longestWait > roundPeriod/2 {
 				t.Errorf("syncs of %v gave %+v", syncTakes, c)
 			}
 		})
@@ -164,7 +161,7 @@ func TestAStoppedNodesLogWaitsForNoRound(t *testing.T) {
 			defer close(waiting)
 			for range 3 {
 				r.locked(func() { r.unheard++ })
-				r.afterSync(r.synced, 1, false)
+				r.afterSync(make([]upcoming, 1), 1, false)
 			}
 		}()
 		synctest.Wait()

@@ -57,9 +57,6 @@ type Gate struct {
 // is waiting may have to wait for a lease to run out.
 func (g *Gate) FailingOver() bool { return g.failingOver.Load() }
 
-// Clean reports whether no key is dirty.
-func (g *Gate) Clean() bool { return g.passed.Load() <= g.applied.Load() }
-
 // HeadLost reports whether the head has fallen silent, and if so when. A write
 // that is passed on to it now would most likely end in doubt.
 func (g *Gate) HeadLost() (at Time, lost bool) {

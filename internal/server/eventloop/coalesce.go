@@ -1,10 +1,6 @@
 package eventloop
 
-import (
-	"time"
-
-	"github.com/tallow-arcade/picket/internal/sys/pace"
-)
+import "time"
 
 const (
 	shortestPeriod = 100 * time.Microsecond // A shorter sleep would cost as much as it saves.
@@ -37,7 +33,7 @@ func (c *coalescer) noteInput(now time.Duration, previous *time.Duration) {
 // rest returns how long to sleep before the next poll, if that is above 0.
 func (c *coalescer) rest(now time.Duration) time.Duration {
 	period := min(c.gap/periodDivisor, longestPeriod)
-	if pace.NoCoalescer || period < shortestPeriod || period < 3*c.spacing || c.inputAt != c.polledAt || c.more {
+	if period < shortestPeriod || period < 3*c.spacing || c.inputAt != c.polledAt || c.more {
 		return 0
 	}
 	return c.polledAt + period - now

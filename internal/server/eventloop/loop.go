@@ -199,6 +199,7 @@ func (l *Loop) pause(idle bool) {
 			p.ring() // so that it only passes through
 			left = never
 		}
+		keepCore = keepCore || l.asleep && l.onBeat
 		l.unlocked(func() { p.await(keepCore, left) })
 		if !l.asleep {
 			p.silence()
@@ -231,7 +232,7 @@ func (l *Loop) poll(w *worker) bool {
 	if l.closed {
 		return !l.ready.empty()
 	}
-	beat := l.keepTime()
+	beat, sync := l.keepTime()
 	if p := l.poller; p != nil {
 		patientToo := l.onBeat && (beat || l.coalescer.more)
 		l.mu.Unlock()
@@ -245,10 +246,12 @@ func (l *Loop) poll(w *worker) bool {
 		}
 		l.schedule(t)
 	}
+	if sync { // after the links, whose entries it is to have
+		l.schedule(l.beginSync)
+	}
 	clear(w.events.tasks)
 	w.events.tasks = w.events.tasks[:0]
 	l.coalescer.more = w.events.full()
-	l.maybeSync()
 	l.maybeExchange()
 	return !l.ready.empty()
 }

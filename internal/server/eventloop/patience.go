@@ -1,10 +1,6 @@
 package eventloop
 
-import (
-	"time"
-
-	"github.com/tallow-arcade/picket/internal/sys/pace"
-)
+import "time"
 
 // patience tells whether a connection's input may wait for the beat. That would cost a caller who sends each request
 // on the heels of the last reply most of its speed. Two other kinds of client lose nothing but the wait itself:
@@ -25,11 +21,7 @@ const (
 func (p *patience) note(overlapped bool, silence time.Duration) (patient bool) {
 	// Most batches of a shared connection show no sign, so one in 32 is enough.
 	p.shared.note(overlapped || p.size >= manyRequests && p.lastSize > 0 && p.size != p.lastSize, 32, 100, 512)
-	if pace.NoCoalescer {
-		p.silent.note(silence >= longSilence/2, 2, 6, 12)
-	} else {
-		p.silent.note(silence >= longSilence, 1, 3, 4)
-	}
+	p.silent.note(silence >= longSilence, 1, 3, 4)
 	p.size, p.lastSize = 0, p.size
 	return p.shared.holds || p.silent.holds
 }

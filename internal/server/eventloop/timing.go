@@ -16,20 +16,11 @@ type timing struct {
 	dayAtEpoch          time.Duration // the time of day at which the loop's clock was 0
 	onBeat              bool          // the patient connections are read only on the beat
 	exchange, beginSync *Task
-	rounds              Rounds
 }
 
-// Rounds are the steps of a busy node's round: see pace.Schedule.
-type Rounds interface {
-	// Exchange and BeginSync run as tasks. The second is told whether another round follows.
-	Exchange()
-	BeginSync(inRounds bool)
-	// Settled reports whether the keys of the last exchange are clean again. It runs under the loop's lock, and must not wait.
-	Settled() bool
-}
-
-// KeepRounds has the loop run rounds while the node is busy with writes. It must come before any task starts.
-func (l *Loop) KeepRounds(round time.Duration, rounds Rounds) {
+// KeepRounds has the loop run a busy node's rounds: see pace.Schedule. It must come before any task starts.
+// Both functions run as tasks. The second is told whether another round follows.
+func (l *Loop) KeepRounds(round time.Duration, exchange func(), beginSync func(inRounds bool)) {
 	newTask := func(run func()) *Task {
 		t := l.NewTask()
 		t.run, t.urgent, t.ofRound = run, true, true
@@ -37,17 +28,17 @@ func (l *Loop) KeepRounds(round time.Duration, rounds Rounds) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.pace, l.rounds = pace.NewSchedule(round), rounds
-	l.exchange = newTask(rounds.Exchange)
+	l.pace = pace.NewSchedule(round)
+	l.exchange = newTask(exchange)
 	l.beginSync = newTask(func() {
 		l.mu.Lock()
 		inRounds := l.pace.InRounds()
 		l.mu.Unlock()
-		rounds.BeginSync(inRounds)
+		beginSync(inRounds)
 	})
 }
 
-// NoteWrites counts entries that the log has synced. If it returns true, an Exchange and a BeginSync are still to come.
+// NoteWrites counts entries that the log has synced. If it returns true, both functions of KeepRounds will run again.
 func (l *Loop) NoteWrites(entries int) (inRounds bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -77,22 +68,14 @@ func (l *Loop) untilDue() time.Duration {
 }
 
 // keepTime comes before each poll. The leader keeps its core between beats, so clients wait for them only while there are cores to spare.
-func (l *Loop) keepTime() (beat bool) {
-	beat = l.pace.Beat(l.dayAtEpoch + l.now)
-	if on := l.pace.OnBeat() && l.poller != nil && (pace.NoCoalescer && l.crew.size == 1 || l.crew.cores-l.crew.size >= spareCores); on != l.onBeat {
+func (l *Loop) keepTime() (beat, sync bool) {
+	beat, sync = l.pace.Beat(l.dayAtEpoch + l.now)
+	if on := l.pace.OnBeat() && l.poller != nil && l.crew.cores-l.crew.size >= spareCores; on != l.onBeat {
 		l.onBeat = on
 		l.poller.heedPatient(!on)
 		l.interrupt() // The leader may be waiting with no time limit.
 	}
-	return beat
-}
-
-// maybeSync follows each poll. The sync begins after the links' tasks, whose entries it is to have.
-func (l *Loop) maybeSync() {
-	if l.pace.Sync(l.dayAtEpoch+l.now, func() bool { return l.ready.empty() && l.rounds.Settled() }) {
-		l.schedule(l.beginSync)
-		l.interrupt() // If this is a helper, the leader may mean to rest for longer.
-	}
+	return beat, sync
 }
 
 // maybeExchange starts the round's exchange, once the turn's clients have been served.

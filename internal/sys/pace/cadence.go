@@ -9,10 +9,8 @@ const (
 	// A beat that has been chosen is tried only in every so many cycles, since a busy node pays dearly for a window without it.
 	cyclesOnBeat = 3
 	// With fewer requests in a window, too few would share a beat to be worth the wait.
+	leastInWindow = 400
 )
-
-var NoCoalescer = Knob("XNOCO", 0) > 0
-var leastInWindow = map[bool]int{true: 120, false: 400}[NoCoalescer]
 
 // cadence decides whether the connections that may wait are read only on the beat. One wake-up then serves them all,
 // and each packet carries more, at the price of up to a beat for each request.

@@ -14,26 +14,22 @@ func Knob(name string, d time.Duration) time.Duration {
 
 var (
 	// LongestBeat is how long a client's input may wait to be read. A read has 5 ms in all.
-	LongestBeat = Knob("XBEAT", 1250*time.Microsecond)
-	// headStart is how long the log gets to take its entries, before the next turn adds some that no peer has.
-	headStart = Knob("XLEAD", 100*time.Microsecond)
+	LongestBeat = Knob("XBEAT", 850*time.Microsecond)
 	// loneAfter so long with never two entries in a sync, the writes are taken to be one caller's.
 	loneAfter = 250 * time.Millisecond
-	xgrace    = Knob("XGRACE", 50)
 )
 
 // Schedule says when a busy node reads its clients, talks to its peers, and syncs its log.
 //
 // Time is cut into rounds, and a round into two or more beats. Each beat begins a turn, in which the node serves its clients:
 //
-//	beat             beat             beat             beat             beat
-//	| turn  exchange | turn           | turn           | turn           | turn  exchange
-//	                 sync ..................
+//	| turn  exchange | turn | turn | turn | turn | turn | turn  exchange
+//	                        | sync ..........
 //
 // In the exchange the replicas hear of the last sync, and make its keys dirty. Their marks and the round's new entries
-// leave in one packet for each peer, and the tails' commits come back. By then all members have those entries, and the
-// next sync begins. Beats are counted on the time of day, so all nodes' exchanges fall together, and a key is as a rule
-// clean again before any node reads its clients. Clocks that disagree cost only speed.
+// leave in one packet for each peer, and the tails' commits come back. A third into the round all members have those
+// entries, and the next sync begins. Beats are counted on the time of day, so all nodes' exchanges fall together, and a
+// key is dirty for one round trip to its tail. Clocks that disagree cost only speed.
 //
 // A quiet node does everything at once. So does one whose clients would be slowed: see cadence and Governor.
 //
@@ -93,22 +89,30 @@ func (s *Schedule) OnBeat() bool { return s.reads.on }
 // InRounds reports whether entries and syncs wait for their round.
 func (s *Schedule) InRounds() bool { return s.inRounds }
 
-// Beat reports whether a beat has come.
-func (s *Schedule) Beat(now time.Duration) bool {
+// Beat reports whether a beat has come, and whether the log's sync begins with it.
+func (s *Schedule) Beat(now time.Duration) (beat, sync bool) {
 	s.follow(now)
-	if s.stage != synced || now < s.next {
-		return false
+	if s.stage == inTurn || now < s.next {
+		return false, false
 	}
 	s.next = now - now%s.beat + s.beat // A late beat does not put off the next.
-	if s.inRounds && now-now%s.round != s.thisRound {
-		s.stage, s.thisRound = inTurn, now-now%s.round
+	if !s.inRounds {
+		return true, false
 	}
-	return true
+	round := now - now%s.round
+	if s.stage == exchanged && (round != s.thisRound || now-round >= s.round/3) {
+		s.stage, sync = synced, true
+		s.inRounds = s.writes.Observe(now, 0)
+	}
+	if s.inRounds && round != s.thisRound {
+		s.stage, s.thisRound = inTurn, round
+	}
+	return true, sync
 }
 
 func (s *Schedule) follow(now time.Duration) {
 	s.reads.advance(now)
-	if s.next > now+s.beat+headStart { // The clock has stepped back.
+	if s.next > now+s.beat { // The clock has stepped back.
 		s.next = now
 	}
 }
@@ -122,24 +126,15 @@ func (s *Schedule) Exchange(now time.Duration, more bool) bool {
 	return true
 }
 
-// Sync reports whether it is time for the log to begin one. While the exchange is not over, that and the next beat are
-// put off for up to half a beat: reads would only find keys dirty, and ask for what is on its way.
-func (s *Schedule) Sync(now time.Duration, over func() bool) bool {
-	if s.stage != exchanged || now < s.next-headStart || now < s.next+s.beat*xgrace/100 && !over() {
-		return false
-	}
-	s.stage, s.next = synced, max(s.next, now+headStart)
-	s.inRounds = s.writes.Observe(now, 0)
-	return true
-}
-
 // Rest returns how long it is until the next step, if the node is on the beat or in rounds.
 func (s *Schedule) Rest(now time.Duration) time.Duration {
 	next := s.next
-	if s.stage == exchanged && now < next-headStart {
-		next -= headStart
-	} else if s.stage == exchanged {
-		next += s.beat * xgrace / 100
+	switch {
+	case s.reads.on || s.stage == inTurn || !s.inRounds:
+	case s.stage == exchanged: // No client waits for the beats before the sync's.
+		next = max(next, s.thisRound+(s.round/3+s.beat-1)/s.beat*s.beat)
+	default:
+		next = max(next, s.thisRound+s.round)
 	}
-	return min(next-now, s.beat)
+	return min(next-now, max(s.round, s.beat))
 }

@@ -1,7 +1,6 @@
 package pace
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
@@ -68,10 +67,9 @@ func TestTheBeatOutlastsAStall(t *testing.T) {
 // A loop follows a schedule as the event loop does. Each of its turns takes the same time.
 type loop struct {
 	Schedule
-	now, turn, busyUntil    time.Duration
-	writes                  int // on each beat
-	exchange, overAt        time.Duration
-	beats, exchanges, syncs []time.Duration
+	now, turn, busyUntil time.Duration
+	writes               int // on each beat
+	exchanges, syncs     []time.Duration
 }
 
 func busyLoop(start, round, turn time.Duration) *loop {
@@ -83,19 +81,20 @@ func busyLoop(start, round, turn time.Duration) *loop {
 // run forgets the steps that came before it.
 func (l *loop) run(length time.Duration) {
 	const step = 50 * time.Microsecond
-	l.beats, l.exchanges, l.syncs = nil, nil, nil
+	l.exchanges, l.syncs = nil, nil
 	for end := l.now + length; l.now < end; {
-		if l.Beat(l.now) {
-			l.busyUntil, l.beats = l.now+l.turn, append(l.beats, l.now)
+		beat, sync := l.Beat(l.now)
+		if beat {
+			l.busyUntil = l.now + l.turn
 			l.NoteWrites(l.now, l.writes)
 		}
-		if l.Sync(l.now, func() bool { return l.now >= l.overAt }) {
+		if sync {
 			l.syncs = append(l.syncs, l.now)
 		}
 		if l.Exchange(l.now, l.now < l.busyUntil) {
-			l.exchanges, l.overAt = append(l.exchanges, l.now), l.now+l.exchange
+			l.exchanges = append(l.exchanges, l.now)
 		}
-		if l.now < max(l.busyUntil, l.overAt) {
+		if l.now < l.busyUntil {
 			l.now += step
 		} else {
 			l.now += max(l.Rest(l.now), step)
@@ -103,9 +102,9 @@ func (l *loop) run(length time.Duration) {
 	}
 }
 
-func TestAllNodesExchangeAfterTheSameTurnAndSyncBeforeTheNext(t *testing.T) {
+func TestAllNodesExchangeAfterTheSameTurnAndSyncOnTheNextBeat(t *testing.T) {
 	const turn = 500 * time.Microsecond
-	for round, beat := range map[time.Duration]time.Duration{someRound: someRound / 3, 2500 * time.Microsecond: 1250 * time.Microsecond, 5 * time.Millisecond: 1250 * time.Microsecond} {
+	for round, beat := range map[time.Duration]time.Duration{someRound: someRound / 2, 2500 * time.Microsecond: 1250 * time.Microsecond, 8 * time.Millisecond: 1600 * time.Microsecond} {
 		for _, start := range []time.Duration{someDay, someDay + 777_777*time.Microsecond} {
 			l := busyLoop(start, round, turn)
 			l.run(time.Second)
@@ -118,24 +117,9 @@ func TestAllNodesExchangeAfterTheSameTurnAndSyncBeforeTheNext(t *testing.T) {
 				}
 			}
 			for _, at := range l.syncs {
-				if at%round != beat-headStart {
+				if at%round != beat {
 					t.Fatalf("a sync began %v into a round of %v", at%round, round)
 				}
-			}
-		}
-	}
-}
-
-func TestATurnWaitsALittleForTheExchangeAndThenForTheLog(t *testing.T) {
-	const beat = someRound / 3
-	for takes, syncAt := range map[time.Duration]time.Duration{beat * 6 / 5: beat * 6 / 5, 2 * beat: beat * 3 / 2} {
-		l := busyLoop(someDay, someRound, 0)
-		l.exchange = takes
-		l.run(time.Second)
-		for _, at := range l.syncs[1 : len(l.syncs)-1] {
-			next, _ := slices.BinarySearch(l.beats, at)
-			if at%someRound != syncAt || l.beats[next] != at+headStart || l.beats[next-1]%someRound != 0 {
-				t.Fatalf("with an exchange of %v, the sync began at %v, and the next turn %v later", takes, at%someRound, l.beats[next]-at)
 			}
 		}
 	}
