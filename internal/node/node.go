@@ -110,6 +110,7 @@ type node struct {
 	learners                chain.Learners
 	clock                   timeofday.Clock
 	pairs                   *chain.Pairs
+	echoes                  *echoes
 	scrubs                  scrubs
 	expiryPacer             duty.Pacer
 	recountPacer            duty.Pacer
@@ -143,6 +144,7 @@ func Run(ctx context.Context, options Options) error {
 		lookups:           lookups{semaphore: make(chan struct{}, maxLookups)},
 	}
 	n.pairs = chain.NewPairs(pairHost{n}, &n.clock, newIncarnation())
+	n.echoes = newEchoes(n)
 	n.startRounds()
 	defer n.loop.Close()
 	var listeners [view.PeerPort + 1]net.Listener
@@ -200,8 +202,9 @@ func Run(ctx context.Context, options Options) error {
 	n.flusher = n.loop.NewTask()
 	n.flusher.Start(n.flush)
 	n.server = server.New(server.Options{Name: n.Info.Name, Zone: n.Info.Zone, Backend: n, Logger: n.Logger, TLS: n.ClientTLS, Users: n.Users,
-		IsNew: len(n.store.Chains()) == 0, Unserved: n.unserved,
-		Store: n.store, Loop: n.loop, WriteWindow: n.WriteWindow, DialWakes: n.dialWakes})
+		IsNew: len(n.store.Chains()) == 0, Unserved: n.unserved, Led: n.session.HasLeader,
+		LatePeer: func(within time.Duration) string { return n.LatePeer(now() - within) },
+		Store:    n.store, Loop: n.loop, WriteWindow: n.WriteWindow, DialWakes: n.dialWakes})
 	n.wakes = n.server.Wakes
 
 	var stop context.CancelFunc
@@ -223,6 +226,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { cutAtDeadDisk(n.ctx, n.diskStall, n.server.Cut) })
 	n.background(func() { n.runMovers(n.ctx) })
 	n.background(func() { n.settleHome(home, homeOwed) })
+	n.background(n.echoes.run)
 	n.background(n.warm)
 	n.background(n.watchService)
 	n.background(n.measureUsage)

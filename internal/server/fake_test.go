@@ -207,6 +207,7 @@ type fakeChain struct {
 	view        atomic.Pointer[view.View]
 	unconfirm   atomic.Int32 // so many Confirms will fail
 	standsStill atomic.Bool
+	shortReads  atomic.Int32 // that have taken the short path
 	failingOver atomic.Bool
 	doubtsClock atomic.Bool  // for local reads
 	damaged     *atomic.Bool // shared with the copies that State makes
@@ -419,6 +420,8 @@ func (r *fakeReplica) State(keys ...[]byte) kv.Reading {
 	return (*fakeReading)(snapshot)
 }
 
+func (r *fakeReplica) Expect([][]byte) {}
+
 func (r *fakeReplica) IsNewcomer([][]byte) bool { return r.newcomers.Load() }
 
 func (r *fakeReplica) Holds(keys [][]byte) bool {
@@ -446,12 +449,14 @@ type fakeGlance struct {
 	key     []byte
 }
 
-func (r *fakeReplica) Aim(spare backend.Glance, key []byte) backend.Glance {
+func (r *fakeReplica) Attach(g backend.Glance) { g.(*fakeGlance).replica = r }
+
+func (n *fakeNode) Aim(spare backend.Glance, _ view.ChainID, key []byte) backend.Glance {
 	g, ok := spare.(*fakeGlance)
 	if !ok {
 		g = new(fakeGlance)
 	}
-	g.replica, g.key = r, key
+	g.replica, g.key = nil, key
 	return g
 }
 
@@ -460,6 +465,9 @@ func (g *fakeGlance) Fetch(bool) {}
 func (g *fakeGlance) FetchField([]byte) {}
 
 func (g *fakeGlance) Value(field []byte) ([]byte, int) {
+	if len(field) == 0 {
+		g.replica.shortReads.Add(1)
+	}
 	if value, found := g.Get(g.key, field); found {
 		return value, len(value)
 	}
@@ -478,6 +486,9 @@ func (g *fakeGlance) Packed(key, from []byte) (record.Packed, bool) {
 }
 
 func (g *fakeGlance) Open() bool {
+	if g.replica == nil {
+		return false
+	}
 	g.Peek = g.replica.Peek()
 	return true
 }

@@ -109,6 +109,7 @@ type Store struct {
 	small          *cache.Cache
 	large          *largeKeys
 	misses         misses
+	sharing        sharing
 	newcomers      newcomers
 	waits          disk.Waits
 
@@ -154,6 +155,7 @@ type Store struct {
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts.withDefaults(), cores: runtime.GOMAXPROCS(0), chains: map[view.ChainID]*Chain{}}
 	s.large, s.writeBacks.semaphore = newLargeKeys(s.opts.largeKeyBytes()), make(chan struct{}, maxWriteBacks)
+	s.sharing.Store = s
 	s.newcomers = newNewcomers(s.opts.smallKeyBytes())
 	s.digests, s.scrubs = s.pacer.Stream(pacer.Fixed(digestRate)), s.pacer.Stream(pacer.Fixed(scrubRate))
 	s.feedReads, s.readingFeed = s.pacer.Stream(pacer.Fixed(feedRate)), make(chan struct{}, maxFeedReads)
@@ -177,6 +179,7 @@ func Open(opts Options) (*Store, error) {
 	upkeep.Go(func() { s.sweepWhenDue(ctx) })
 	upkeep.Go(func() { s.watchSpace(ctx) })
 	upkeep.Go(func() { s.reclaimWhenDue(ctx) })
+	upkeep.Go(func() { s.freeDeletedWhenDue(ctx) })
 	upkeep.Go(func() { s.scrubWhenDue(ctx) })
 	upkeep.Go(func() { s.saveInUseWhenDue(ctx) })
 	s.stopUpkeep = func() { cancel(); upkeep.Wait() }
@@ -209,7 +212,8 @@ func (s *Store) open() (err error) {
 	if s.small, err = cache.New(o.smallKeyBytes()); err != nil {
 		return err
 	}
-	if s.blobs, err = blob.Open(blob.Options{Dir: o.path(dataDir, blobDir), FS: o.FS, MinFileBytes: o.LogBytes / 32, Check: s.check}); err != nil {
+	if s.blobs, err = blob.Open(blob.Options{Dir: o.path(dataDir, blobDir), FS: o.FS, MinFileBytes: o.LogBytes / 32,
+		Check: s.check, Reuse: s.sharing.reuse}); err != nil {
 		return err
 	}
 	if err := s.blobs.Missing(); err != nil {
@@ -232,7 +236,8 @@ func (s *Store) open() (err error) {
 	flushed := s.engine.Flushed()
 	s.feed.Start(flushed)
 	if s.log, err = wal.Open(wal.Options{Dir: o.path(dataDir, logDir), FS: o.FS, Bytes: o.LogBytes, Logger: o.Logger,
-		Tables: tables{s}, Synced: o.Events.Synced, Wrote: s.noteLogWrite, AfterSync: o.AfterSync, Damaged: s.noteDamage(Log), Check: s.check}); err != nil {
+		Tables: tables{s}, Sharing: &s.sharing, Synced: o.Events.Synced, Wrote: s.noteLogWrite,
+		AfterSync: o.AfterSync, Damaged: s.noteDamage(Log), Check: s.check}); err != nil {
 		return err
 	}
 	var replays errgroup.Group
@@ -361,6 +366,9 @@ func (s *Store) allChains() []*Chain {
 func (s *Store) Backlog() int64 {
 	return s.log.Backlog() + s.blobs.Backlog() + s.feed.Backlog() + s.overdueChanges()
 }
+
+// Unsynced is the part of the Backlog that is in the log's entries, for which writes are waiting.
+func (s *Store) Unsynced() int64 { return s.log.Backlog() }
 
 // SyncLag is the longer of the last log sync and the one in progress.
 func (s *Store) SyncLag() time.Duration { return s.log.SyncLag() }

@@ -78,7 +78,7 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 type links struct{ leases, probes, rest *link }
 
 func isLease(m *chain.Message) bool {
-	return m.Kind == chain.Ask || m.Kind == chain.Grant || m.IsForPair()
+	return m.Kind == chain.Ask || m.Kind == chain.Grant || m.IsForPair() || m.Kind == chain.Echo
 }
 
 // Send queues a message until the next Flush. It never blocks.
@@ -109,6 +109,7 @@ func (m *Mesh) addPeer(node string) links {
 	peers := maps.Clone(*m.peers.Load())
 	if _, ok := peers[node]; !ok {
 		peers[node] = links{newLink(m, node), newLink(m, node), newLink(m, node)}
+		peers[node].rest.carriesData = true
 		m.peers.Store(&peers)
 	}
 	return peers[node]
