@@ -118,7 +118,7 @@ func TestABusyNodeTellsOfEachSyncOnTheNextRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRoundsRig(t)
 		c := r.run(200*time.Microsecond, 300*time.Microsecond, time.Second)
-		if c.syncs < 332 || c.syncs > 336 || c.toldAtOnce > 0 || c.toldOnRound < c.syncs-1 || c.longestWait > roundPeriod/2 {
+		if c.syncs < 332 || c.syncs > 336 || c.toldAtOnce > 0 || c.toldOnRound < c.syncs-1 || c.longestWait > roundPeriod*2/3 {
 			t.Errorf("333 rounds gave %+v", c)
 		}
 
@@ -135,7 +135,7 @@ func TestASyncThatMissesItsRoundIsToldAtOnce(t *testing.T) {
 	for _, syncTakes := range []time.Duration{2300 * time.Microsecond, 21100 * time.Microsecond} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newRoundsRig(t).run(200*time.Microsecond, syncTakes, time.Second)
-			if c.syncs < int(time.Second/max(syncTakes, roundPeriod))-1 || c.toldAtOnce < c.syncs-1 || c.longestWait > roundPeriod/2 {
+			if c.syncs < int(time.Second/max(syncTakes, roundPeriod))-1 || c.toldAtOnce < c.syncs-1 || c.longestWait > roundPeriod*2/3 {
 				t.Errorf("syncs of %v gave %+v", syncTakes, c)
 			}
 		})

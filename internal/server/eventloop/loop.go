@@ -6,7 +6,8 @@
 //
 //   - When there is more work than the leader can do, helpers take tasks from the same
 //     queue, up to one worker for each core. They rest while it is empty (crew.go).
-//   - Busy connections whose clients do not wait for each reply are polled on a beat (patience.go, timing.go).
+//   - Busy connections whose clients do not wait for each reply are polled on a beat (patience.go).
+//   - The loop also runs a busy node's rounds, in which it talks to its peers and starts a sync (timing.go).
 //   - When many connections each send a little, the leader polls at intervals, so that one
 //     wake-up serves several of them (coalesce.go). Input on an urgent connection cuts an interval short.
 //   - A task that has to wait, or to do something slow, first detaches from the loop. It keeps
@@ -33,7 +34,7 @@ const (
 	// pollAmidBeat is how often the other sockets are polled while a beat's tasks run.
 	pollAmidBeat = 100 * time.Microsecond
 	// missedAfter is how late a beat is when a helper takes the leader to be held up.
-	missedAfter = time.Millisecond
+	missedAfter = 500 * time.Microsecond
 	// stallAfter is the watchdog's period, and how long a task may run before the watchdog detaches it.
 	stallAfter = 5 * time.Millisecond
 	// spareCores is how many the workers must leave to other goroutines, if the leader is to keep its own. See pause.
@@ -341,7 +342,7 @@ func (l *Loop) run(t *Task) role {
 		l.crew.noteWork(l.now, l.now-t.started)
 	}
 	l.pace.NoteRequests(t.requests)
-	t.requests, t.waitsForBeat, t.ended = 0, t.patient, l.now
+	t.requests, t.waitsForBeat = 0, t.patient
 	l.running = slices.DeleteFunc(l.running, func(other *Task) bool { return other == t })
 	t.role = notRunning
 	if t.woken {

@@ -30,7 +30,6 @@ type Task struct {
 	waitsForBeat bool          // it was patient when that ended
 	next         *Task
 	started      time.Duration
-	ended        time.Duration
 	inputAt      time.Duration
 }
 
@@ -83,7 +82,7 @@ func (t *Task) SliceUsed() bool { return time.Since(t.loop.epoch)-t.started >= t
 
 // NoteBatch follows each read of a client's input. It says whether the client sent that while it was owed replies.
 func (t *Task) NoteBatch(overlapped bool) {
-	t.setPatient(t.patience.note(overlapped, t.started-t.ended))
+	t.setPatient(t.patience.note(overlapped))
 }
 
 // NoteRequest counts one of that client's requests.

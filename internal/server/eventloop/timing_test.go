@@ -11,12 +11,10 @@ import (
 )
 
 func TestOnlyACallerWhoWaitsIsServedAtOnce(t *testing.T) {
-	const prompt, slow = 2 * time.Millisecond, 50 * time.Millisecond
 	every := func(n, i int) bool { return i%n == n-1 }
 	type batch struct {
 		requests   int
 		overlapped bool
-		silence    time.Duration
 	}
 	var p patience // One connection has all these clients in turn.
 	for _, client := range []struct {
@@ -24,18 +22,16 @@ func TestOnlyACallerWhoWaitsIsServedAtOnce(t *testing.T) {
 		batch   func(i int) batch
 		patient bool
 	}{
-		{"one caller", func(int) batch { return batch{1, false, prompt} }, false},
-		{"one that seldom sends ahead", func(i int) batch { return batch{1, every(100, i), prompt} }, false},
-		{"callers that often do", func(i int) batch { return batch{1, every(10, i), prompt} }, true},
-		{"a job's pipelines", func(int) batch { return batch{100, false, prompt} }, false},
-		{"many callers that only read", func(i int) batch { return batch{100 + i%7, false, prompt} }, true},
-		{"one caller's short pipelines", func(i int) batch { return batch{1 + i%5, false, prompt} }, false},
-		{"a player", func(int) batch { return batch{1, false, slow} }, true},
-		{"a caller that pauses", func(i int) batch { return batch{1, false, prompt + slow*time.Duration(i%10/9)} }, false},
+		{"one caller", func(int) batch { return batch{1, false} }, false},
+		{"one that seldom sends ahead", func(i int) batch { return batch{1, every(100, i)} }, false},
+		{"callers that often do", func(i int) batch { return batch{1, every(10, i)} }, true},
+		{"a job's pipelines", func(int) batch { return batch{100, false} }, false},
+		{"many callers that only read", func(i int) batch { return batch{100 + i%7, false} }, true},
+		{"one caller's short pipelines", func(i int) batch { return batch{1 + i%5, false} }, false},
 	} {
 		for i := range 2000 {
 			b := client.batch(i)
-			patient := p.note(b.overlapped, b.silence)
+			patient := p.note(b.overlapped)
 			p.size = b.requests
 			if i >= 1000 && patient != client.patient {
 				t.Fatalf("%s: after %d batches, patient is %t", client.name, i, patient)

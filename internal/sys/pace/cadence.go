@@ -40,7 +40,7 @@ func (c *cadence) advance(timeOfDay time.Duration) {
 		if c.chosen {
 			with, without = without, with
 		}
-		passed := with >= without*7/8 // A window gains or loses a beat's requests at its edge.
+		passed := with >= without*9/10
 		c.chosen, c.proven = passed || c.proven, passed
 	}
 	if c.window%windowsInCycle == 0 {

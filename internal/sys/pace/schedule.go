@@ -1,21 +1,12 @@
 package pace
 
-import (
-	"os"
-	"time"
-)
+import "time"
 
-func Knob(name string, d time.Duration) time.Duration {
-	if v, err := time.ParseDuration(os.Getenv(name)); err == nil {
-		return v
-	}
-	return d
-}
-
-var (
-	// LongestBeat is how long a client's input may wait to be read. A read has 5 ms in all.
-	LongestBeat = Knob("XBEAT", 850*time.Microsecond)
-	// loneAfter so long with never two entries in a sync, the writes are taken to be one caller's.
+const (
+	// LongestBeat is how long a client's input may wait to be read. One of 1.25 ms or more saves a few percent
+	// of the CPU at the peak, and takes the reads' p99 past 5 ms (journal/schedule.md).
+	LongestBeat = 625 * time.Microsecond
+	// The writes are taken to be one caller's after loneAfter with never two entries in a sync.
 	loneAfter = 250 * time.Millisecond
 )
 

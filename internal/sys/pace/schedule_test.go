@@ -68,12 +68,13 @@ func TestTheBeatOutlastsAStall(t *testing.T) {
 type loop struct {
 	Schedule
 	now, turn, busyUntil time.Duration
-	writes               int // on each beat
+	writes               int // in each step of 50 µs
+	notedAt              time.Duration
 	exchanges, syncs     []time.Duration
 }
 
 func busyLoop(start, round, turn time.Duration) *loop {
-	l := &loop{Schedule: NewSchedule(round), now: start, turn: turn, writes: 50}
+	l := &loop{Schedule: NewSchedule(round), now: start, turn: turn, writes: 2}
 	l.run(3 * time.Second)
 	return l
 }
@@ -86,7 +87,8 @@ func (l *loop) run(length time.Duration) {
 		beat, sync := l.Beat(l.now)
 		if beat {
 			l.busyUntil = l.now + l.turn
-			l.NoteWrites(l.now, l.writes)
+			l.NoteWrites(l.now, l.writes*int(min(max(l.now-l.notedAt, 0), someRound)/step))
+			l.notedAt = l.now
 		}
 		if sync {
 			l.syncs = append(l.syncs, l.now)
@@ -102,9 +104,10 @@ func (l *loop) run(length time.Duration) {
 	}
 }
 
-func TestAllNodesExchangeAfterTheSameTurnAndSyncOnTheNextBeat(t *testing.T) {
+func TestAllNodesExchangeAfterTheSameTurnAndSyncAThirdIntoTheRound(t *testing.T) {
 	const turn = 500 * time.Microsecond
-	for round, beat := range map[time.Duration]time.Duration{someRound: someRound / 2, 2500 * time.Microsecond: 1250 * time.Microsecond, 8 * time.Millisecond: 1600 * time.Microsecond} {
+	const ms = time.Millisecond
+	for round, syncAt := range map[time.Duration]time.Duration{someRound: 12 * ms / 10, 5 * ms: 15 * ms / 8, 10 * ms: 15 * ms / 4} {
 		for _, start := range []time.Duration{someDay, someDay + 777_777*time.Microsecond} {
 			l := busyLoop(start, round, turn)
 			l.run(time.Second)
@@ -117,7 +120,7 @@ func TestAllNodesExchangeAfterTheSameTurnAndSyncOnTheNextBeat(t *testing.T) {
 				}
 			}
 			for _, at := range l.syncs {
-				if at%round != beat {
+				if at%round != syncAt {
 					t.Fatalf("a sync began %v into a round of %v", at%round, round)
 				}
 			}
