@@ -4,8 +4,8 @@
 
 ## Writes
 
-In each round a node sends the entries, marks and commit points that have gathered, and sleeps. It syncs its log in every other round, and from
-80,000 writes a second in each. Rounds outlast the load by about half a second ([links.md](links.md)).
+In each round of 5 ms a node has one exchange with its peers, and one sync ([schedule.md](schedule.md)). Rounds outlast the load by about half a second
+([links.md](links.md)). A node that has had no sync of two entries for 0.25 s does not try them.
 
 From format 9 on, the messages for one peer share a frame (`peer/packed.go`). The peer runs them in groups of 16, and first fetches the memory
 that a whole group will need (`node/ahead.go`, [write-path.md](write-path.md)).
@@ -42,7 +42,7 @@ On Linux a busy node lets some input wait ([loops.md](loops.md)):
 |---|---|
 | Wait for each reply, and send often | At once |
 | Are many, and each sends now and then | At intervals of an eighth of a connection's usual silence, and at most 1 ms |
-| Keep sending while they are owed replies, 10,000 requests a second or more together | Every 0.5 ms, unless a trial in each second shows that this costs them a tenth of their rate |
+| Keep sending while they are owed replies, or send batches of 8 or more that vary in size; 10,000 requests a second or more together | Every 0.625 ms, unless a trial shows that this costs them a tenth of their rate |
 
 The chains' messages never wait. A link on which another node forwards requests counts as one client.
 

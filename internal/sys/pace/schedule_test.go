@@ -87,7 +87,7 @@ func (l *loop) run(length time.Duration) {
 		beat, sync := l.Beat(l.now)
 		if beat {
 			l.busyUntil = l.now + l.turn
-			l.NoteWrites(l.now, l.writes*int(min(max(l.now-l.notedAt, 0), someRound)/step))
+			l.NoteWrites(l.now, l.writes*int(min(max(l.now-l.notedAt, 0), 10*time.Millisecond)/step))
 			l.notedAt = l.now
 		}
 		if sync {
