@@ -129,6 +129,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [lone-leader](lone-leader.md): what makes the peak's p99, and a helper that stands by
 - [batching-details](batching-details.md): when a node batches writes, reads and input
 - [read-path](read-path.md): reads that are gathered, and answered from the cache in place
+- [short-reads](short-reads.md): reads from the input's bytes to the output's, and an index in the cached record
 - [import-and-expiry-rates](import-and-expiry-rates.md): overlapped pages, and a pace of expiry that follows the load
 - [scan](scan.md): which keys an address must return, when chains overlap and clients expect shards
 - [own-commands](own-commands.md): HELLO, SCAN and their kin return their replies, and what else was weighed to make the server smaller

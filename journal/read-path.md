@@ -1,5 +1,7 @@
 # Reads are gathered, and answered from the cache in place
 
+The gathering has since given way to [a short path](short-reads.md).
+
 **The decision:** a connection gathers up to 32 reads, and takes them through each step together: ask for the slots, ask for the items,
 admit and run, confirm. Every read command goes this way, and each is written once, against `kv.Reader`.
 

@@ -175,6 +175,12 @@ func (p *Pipeline) forwarded(words [][]byte) (own [][]byte, client uint64) {
 	return own, note.ID
 }
 
+// turnedBack is a read that has to wait. A batch notes it, so that the general path need not find that out again.
+type turnedBack struct {
+	number uint64
+	step   step
+}
+
 // Terms are what a session's reads go by.
 type Terms struct {
 	Protocol command.Protocol
@@ -210,7 +216,7 @@ func (p *Pipeline) AnswerReads(b *Batch, terms Terms) int {
 		r := &reads[i]
 		if !r.replica.ConfirmAt(now, r.ticket) {
 			out.Truncate(end)
-			r.replica, count, p.turnedBack = nil, i, p.number+uint64(i)
+			r.replica, count, p.turnedBack = nil, i, turnedBack{p.number + uint64(i), readMemory}
 			break
 		}
 		if p.conn.FromNode {
@@ -240,7 +246,7 @@ func (p *Pipeline) answer(b *Batch, r *request, terms *Terms, number uint64, out
 		return nil, false
 	}
 	if r.ticket, ok = p.admitAtOnce(r.replica, r.lookup.Keys(), r.lookup.Slot()); !ok {
-		p.turnedBack = number
+		p.turnedBack = turnedBack{number, readMemory}
 		return nil, false
 	}
 	if !r.glance.Open() {
@@ -251,7 +257,11 @@ func (p *Pipeline) answer(b *Batch, r *request, terms *Terms, number uint64, out
 	} else {
 		out, ok = r.lookup.Run(&b.scratch, r.own, terms.User, r.glance, r.replica, terms.Protocol, resp.Small, out)
 	}
-	return out, r.glance.Close() && ok
+	sufficed := r.glance.Close()
+	if isRow && ok && !sufficed { // Its value is not in the page cache.
+		p.turnedBack = turnedBack{number, readDisk}
+	}
+	return out, ok && sufficed
 }
 
 // hasLane reports whether calls are under way that a read must not pass.

@@ -40,7 +40,12 @@ func (p *Pipeline) admitAtOnce(replica backend.Replica, keys [][]byte, slot view
 
 // answerAtOnce answers the present request, which is a read, if it is clean and in memory.
 func (p *Pipeline) answerAtOnce(c *call) (ok bool) {
-	if c.replica = p.node.Replica(c.chain); c.replica == nil || p.number == p.turnedBack || p.hasLane(c.laneKey) {
+	c.replica = p.node.Replica(c.chain)
+	if p.number == p.turnedBack.number {
+		c.read.step = p.turnedBack.step
+		return false
+	}
+	if c.replica == nil || p.hasLane(c.laneKey) {
 		return false
 	}
 	if c.read.ticket, ok = p.admitAtOnce(c.replica, c.Keys(), c.Slot()); !ok {
