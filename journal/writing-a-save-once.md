@@ -60,7 +60,10 @@ An earlier pair, in which no compaction fell, wrote 74.8 and 63.1 MB/s, for 24,0
 The device counts two to three times the discards that the deleted files explain, and I did not find out why. The cores were shared, so the last row is a hint.
 
 **Latency was not measured.** Four runs on the real disk were spoilt by a host with a load average of 180. A shared segment is written through the page cache, since its values are about to be read.
-[An earlier trial](log-placement.md#measured) found such a sync no slower. The flood of 100 KB saves on five nodes ran on three cores, which it saturates: writes waited 8.7 s, against 9.2 before.
+In 200 bare writes of 160 KiB with their syncs, in turn, that took a median of 0.34 ms and 99 µs of CPU, against 0.30 and 53 with direct I/O.
+The flood of 100 KB saves on five nodes ran on three cores, which it saturates: writes waited 8.7 s, against 9.2 before.
+
+Three nodes took saves of 100 KB while they shared their segments. One was killed, then all, and then they were purged. The ledger was correct, the replicas were equal, and none found damage.
 
 ## What went wrong
 
