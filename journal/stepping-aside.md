@@ -53,7 +53,8 @@ Four things stand between noise and a view:
 - **The node's own standstills** are taken off the wait, and large entries are allowed 20 ms a megabyte.
 - **The notice** is a commit and a sync at most witnesses. So on slow managers or a slow shared disk, the wait grows by itself.
 
-No sound node stepped aside in any run. Those were about 20 minutes of drills and tests, often two clusters at a time on the four cores, most of them on one disk that seven other builds shared.
+Noise made no node step aside, in about 30 minutes of drills and tests. Those often ran two clusters at a time on the four cores, and most were on one disk that seven other builds shared.
+A bug did, once: a round with no answer kept the last round's trip. After a partition of 21 s, one answer that had been held back thus filled every round, and the healed node stepped aside.
 With the peers' worst left out, a minute's run had two false claims, and both were taken back before their notices were stored.
 
 **A wrong guess:** the wait first began again at every timer that was 5 ms late. On busy cores that is nearly every timer, and 9 of 12 stalls of 2 s went untold.

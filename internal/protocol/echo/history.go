@@ -21,14 +21,12 @@ type round struct {
 	logged bool
 	// stood is the longest that a timer was late, while the process did little work.
 	stood time.Duration
-	// trip is the quickest answer, less distance. It is the last round's until answered is set.
+	// trip is the quickest answer, less distance. It is 0 if none has come, since silence is left to M2.
 	trip     time.Duration
 	answered bool
 	// worst is the longest delay of any kind, with no excuse.
 	worst time.Duration
 }
-
-func (r *round) next() round { return round{trip: r.trip} }
 
 func (r *round) noteSync(took, allowance time.Duration) {
 	r.worst = max(r.worst, took)

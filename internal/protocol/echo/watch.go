@@ -197,7 +197,7 @@ func (w *Watch) endRound(now Time) {
 			w.host.Probe()
 		}
 		w.past.add(w.round)
-		w.round = w.round.next()
+		w.round = round{}
 	}
 	w.roundEnds = now + roundEvery - now%roundEvery
 	w.ask(now, now < w.trialUntil)

@@ -241,6 +241,22 @@ func TestPauses(t *testing.T) {
 	r.expect(t, "n0:[pauses]")
 }
 
+// A partition holds answers back. The node is out of its chains by the time that they come, and has no peers for a while.
+func TestOneOldAnswerMakesNobodyLate(t *testing.T) {
+	r := newRoom(30 * time.Second)
+	n, timing := r.nodes[0], view.Timing{Lease: time.Second}
+	peers := []Peer{{Name: "n1"}, {Name: "n2"}, {Name: "n3"}}
+	n.watch.Meet(nil, timing, false)
+	r.run(time.Second)
+	n.watch.Meet(peers, timing, false)
+	n.watch.Receive(r.now, "n1", Echo{Answer: true, Asked: r.now - 20*time.Second})
+	n.watch.Meet(nil, timing, false)
+	r.run(3 * time.Second)
+	n.watch.Meet(peers, timing, true)
+	r.run(3 * time.Second)
+	r.expect(t, "")
+}
+
 func TestANewNodeJudgesNothing(t *testing.T) {
 	r := newRoom(2 * time.Second)
 	r.nodes[0].stall(time.Second)

@@ -76,6 +76,8 @@ const (
 	// In a large cluster nothing is evened out until no chain has lost or regained a member for this long.
 	// A node that has been released is given nothing for as long, doubled for each further strike.
 	steadyAfter leases = 60
+	// After a node has stepped aside, any cell waits as long, and then takes one chain at a time for this long (A8).
+	gentleFor leases = 30
 	// The cells are reviewed only once no node has started for this long.
 	gatherFor leases = 3
 	// A change of view counts against maxRearranging for this long.

@@ -46,7 +46,7 @@ func (p *planner) rearrangeIn(k *cell, share int, steady bool) {
 		return
 	}
 	limit := max(maxRearranging/len(p.cells), 2)
-	if p.large || p.hasSteppedAside(k.nodes, forgiveAfter) {
+	if p.large || p.hasSteppedAside(k.nodes, steadyAfter+gentleFor) {
 		limit = 1
 	}
 	for _, c := range k.chains {
