@@ -20,7 +20,17 @@ A trap: the client judges a node by timed reads. Once those were overtaken, a sl
 
 **Measured** with `BenchmarkLateReplies`: five nodes and the client on three shared cores of a busy host.
 
-BENCH
+| One run each | Before | Now, as on an old kernel | Now |
+|---|--:|--:|--:|
+| The client's CPU for a calm read, 16 callers, µs | 100 | 95 | 95 |
+| A node pauses for 300 ms in each second: slowest read, ms | 312 | 27 | 12 |
+| ... reads over 100 ms | 48 of 8,961 | 0 of 16,531 | 0 of 19,483 |
+| A node's clients lose 2% of their packets: slowest read, ms | 220 | 14 | 15 |
+| ... slowest write, ms | 65 | 218 | 27 |
+
+The host was busiest in the first run, so trust only the large differences: the CPU shows no cost, and could hide one of a tenth.
+The writes' row shows little, since four callers share the links and mend each other's losses. Its 218 ms were four writes, when a link had one nudge under way at most.
+A request now nudges twice, and a link may have eight. That has not been timed.
 
 ## No read fails for a death
 

@@ -30,7 +30,16 @@ An empty frame is one that the last release reads too. The Go client has a timer
 
 Nine nodes, three managers and `picket bench` on three shared cores, at 10,000 operations a second. An old kernel was imitated by asking for an option that does not exist.
 
-LOSS
+| One node loses 1% of its packets to other servers for 6 s, one run each | Slowest write, ms | Writes over 25 ms |
+|---|--:|--:|
+| Neither change | 41 | 0.28% |
+| Nudges alone | 216 | 0.87% |
+| The short timeout | 22 | 0 |
+
+**These runs do not show that nudges help.** We expected the first row to have many waits of 200 ms. But in a star each link carries something in every round, which mends most losses already,
+and the rest are too rare for runs this short. Nudges are for a quieter cluster, and rest on the first table alone.
+
+With the clients' packets lost too, the slowest write took 260 ms and 0.42% were late. That led to the 50 ms on all other sockets, which has been timed only with the Go client.
 
 The Go client's figures are in [late-replies.md](late-replies.md). In calm, servers with the short timeout sent 0 packets of 72,015 again, against 4 of 73,384 without it.
 

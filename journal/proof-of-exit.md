@@ -65,7 +65,7 @@ One of the two needed no proof, only restarts. A leader now counts only the memb
 ## Measured
 
 Nine nodes, three managers and `picket bench` shared three cores of a busy host, at 10,000 operations a second, with folders in memory.
-The slowest write took 105, 129, 139 and 174 ms in four runs, and no read failed. In the first of them:
+The slowest write took 105, 129, 139 and 174 ms in four runs, and no read failed. In the quickest:
 
 | After the kill | ms |
 |---|--:|
