@@ -84,4 +84,4 @@ The slowest write took 105, 129, 139 and 174 ms in four runs, and no read failed
 - **A crash earns no strike,** since the member is gone before its mates' complaints count. A node that keeps crashing costs one quick failover each time.
 - systemd and Docker were not run. Tests cover the signals that systemd sends, and a first process in a PID namespace.
 
-It took about 750 lines, and 600 of tests, story and drill.
+It took about 720 lines, and 550 of tests, story and drill.

@@ -22,7 +22,9 @@ type ManagerCommand struct {
 }
 
 // Run runs the manager on this machine's own network.
-func (c *ManagerCommand) Run(ctx context.Context) error { return c.RunOn(ctx, transport.TCP{Prompt: true}) }
+func (c *ManagerCommand) Run(ctx context.Context) error {
+	return c.RunOn(ctx, transport.TCP{Prompt: true})
+}
 
 // RunOn runs the manager on the given network, and adds TLS to it if the flags ask for that.
 func (c *ManagerCommand) RunOn(ctx context.Context, plain transport.Network) (err error) {
