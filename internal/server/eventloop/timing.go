@@ -69,7 +69,7 @@ func (l *Loop) untilDue() time.Duration {
 
 // keepTime comes before each poll. The leader keeps its core between beats, so clients wait for them only while there are cores to spare.
 func (l *Loop) keepTime() (beat, sync bool) {
-	beat, sync = l.pace.Beat(l.dayAtEpoch+l.now, l.onBeat && !l.ready.empty())
+	beat, sync = l.pace.Beat(l.dayAtEpoch + l.now)
 	if on := l.pace.OnBeat() && l.poller != nil && l.crew.cores-l.crew.size >= spareCores; on != l.onBeat {
 		l.onBeat = on
 		l.poller.heedPatient(!on)
