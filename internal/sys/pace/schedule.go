@@ -3,11 +3,10 @@ package pace
 import "time"
 
 const (
-	// LongestBeat is the longest that a client's input waits to be read. A read has 5 ms in all.
-	LongestBeat = 1700 * time.Microsecond
-	// grace is how long a beat waits for work that is under way.
-	grace = 500 * time.Microsecond
-	// loneAfter so long with never two entries in a sync, the writes are taken to be one caller's.
+	// LongestBeat is how long a client's input may wait to be read. One of 1.25 ms or more saves a few percent
+	// of the CPU at the peak, and takes the reads' p99 past 5 ms (journal/schedule.md).
+	LongestBeat = 625 * time.Microsecond
+	// The writes are taken to be one caller's after loneAfter with never two entries in a sync.
 	loneAfter = 250 * time.Millisecond
 )
 
@@ -15,14 +14,13 @@ const (
 //
 // Time is cut into rounds, and a round into two or more beats. Each beat begins a turn, in which the node serves its clients:
 //
-//	beat             beat             beat
-//	| turn  exchange | turn           | turn  exchange
-//	                 | sync ........  |
+//	| turn  exchange | turn | turn | turn | turn | turn | turn  exchange
+//	                        | sync ..........
 //
 // In the exchange the replicas hear of the last sync, and make its keys dirty. Their marks and the round's new entries
-// leave in one packet for each peer, and the tails' commits come back. The next sync begins on the next beat, when all
-// members have those entries. Beats are counted on the time of day, so all nodes' exchanges fall together, and a key
-// is as a rule clean again before any node reads its clients. Clocks that disagree cost only speed.
+// leave in one packet for each peer, and the tails' commits come back. A third into the round all members have those
+// entries, and the next sync begins. Beats are counted on the time of day, so all nodes' exchanges fall together, and a
+// key is dirty for one round trip to its tail. Clocks that disagree cost only speed.
 //
 // A quiet node does everything at once. So does one whose clients would be slowed: see cadence and Governor.
 //
@@ -33,10 +31,10 @@ type Schedule struct {
 	writes      Governor
 	sharedAt    time.Duration // when a sync last had several entries
 
-	inRounds bool
-	stage    stage
-	began    time.Duration // the last beat
-	turnEnds time.Duration // at the latest
+	inRounds  bool
+	stage     stage
+	next      time.Duration // the next beat
+	thisRound time.Duration // when the round of the last beat began
 }
 
 // stage is how far the present round has come.
@@ -82,42 +80,52 @@ func (s *Schedule) OnBeat() bool { return s.reads.on }
 // InRounds reports whether entries and syncs wait for their round.
 func (s *Schedule) InRounds() bool { return s.inRounds }
 
-// Beat reports whether a beat has come, and whether the log's sync begins with it. While the node is
-// busy with its peers it puts that off a little, since what they send makes keys clean.
-func (s *Schedule) Beat(now time.Duration, busy bool) (beat, sync bool) {
-	s.reads.advance(now)
-	if busy {
-		now -= grace
-	}
-	last := s.began
-	if s.stage == inTurn || now/s.beat == last/s.beat || now < last && last-now <= s.beat {
+// Beat reports whether a beat has come, and whether the log's sync begins with it.
+func (s *Schedule) Beat(now time.Duration) (beat, sync bool) {
+	s.follow(now)
+	if s.stage == inTurn || now < s.next {
 		return false, false
 	}
-	s.began = now
-	if s.stage == exchanged {
+	s.next = now - now%s.beat + s.beat // A late beat does not put off the next.
+	if !s.inRounds {
+		return true, false
+	}
+	round := now - now%s.round
+	if s.stage == exchanged && (round != s.thisRound || now-round >= s.round/3) {
 		s.stage, sync = synced, true
 		s.inRounds = s.writes.Observe(now, 0)
 	}
-	if s.inRounds && now/s.round != last/s.round {
-		s.stage, s.turnEnds = inTurn, now+s.beat
+	if s.inRounds && round != s.thisRound {
+		s.stage, s.thisRound = inTurn, round
 	}
 	return true, sync
 }
 
+func (s *Schedule) follow(now time.Duration) {
+	s.reads.advance(now)
+	if s.next > now+s.beat { // The clock has stepped back.
+		s.next = now
+	}
+}
+
 // Exchange reports whether it is time for that. It is asked after each piece of work, and told whether the turn has more.
 func (s *Schedule) Exchange(now time.Duration, more bool) bool {
-	if s.stage != inTurn || more && now >= s.began && now < s.turnEnds {
+	if s.stage != inTurn || more && now < s.next {
 		return false
 	}
 	s.stage = exchanged
 	return true
 }
 
-// Rest returns how long it is until Beat or Exchange must be asked again, if the node is on the beat or in rounds.
+// Rest returns how long it is until the next step, if the node is on the beat or in rounds.
 func (s *Schedule) Rest(now time.Duration) time.Duration {
-	next := s.began - s.began%s.beat + s.beat
-	if s.stage == inTurn {
-		next = s.turnEnds
+	next := s.next
+	switch {
+	case s.reads.on || s.stage == inTurn || !s.inRounds:
+	case s.stage == exchanged: // No client waits for the beats before the sync's.
+		next = max(next, s.thisRound+(s.round/3+s.beat-1)/s.beat*s.beat)
+	default:
+		next = max(next, s.thisRound+s.round)
 	}
-	return min(next-now, s.beat)
+	return min(next-now, max(s.round, s.beat))
 }
