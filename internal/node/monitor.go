@@ -40,6 +40,7 @@ func (n *node) measure(m monitor.Metrics) {
 	m.Gauge("small_keys_bytes", "Memory that they take.", float64(memory.Bytes))
 	m.Gauge("small_keys_capacity_bytes", "Memory that they may take.", float64(memory.Capacity))
 	m.Counter("small_keys_evicted_total", "Keys that were put out of memory for lack of room.", memory.Evictions)
+	m.Counter("untimed_request_ids_total", "Request IDs stored that are no UUIDv7s, and so are never forgotten.", n.store.UntimedIDs())
 	missed, repeated := n.store.Misses()
 	m.Counter("small_keys_missed_total", "Keys that requests had to fetch from the disk, most of them along with their hash tag's others.", missed)
 	m.Counter("small_keys_missed_again_total", "An estimate of those that had also been fetched in the five minutes before.", repeated)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/engine"
@@ -89,7 +90,7 @@ func (s *testStore) walked(id view.ChainID, step int) (all kv.Batch) {
 	return all
 }
 
-// The store begins with the rows of format 8. Its peer never has a bundle.
+// The store begins with the rows of format 8, and goes on to bundles in rows and then in files. Its peer never has a bundle.
 func TestBundledIDsAgainstModel(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*bundleRuns) {
@@ -121,8 +122,17 @@ func TestBundledIDsAgainstModel(t *testing.T) {
 				}
 			}
 			for step := range 40 {
+				if step == 40*int(seed%3)/4 {
+					must(t, s.RequireFormat(format.Eleven))
+				}
 				commit()
-				switch tr.IntN(10) {
+				switch tr.IntN(12) {
+				case 4:
+					s.Chain(1).writeBack()
+					s.engine.ReclaimIDs(t.Context())
+				case 5:
+					s.Chain(1).writeBack()
+					must(t, s.engine.PurgeIDs(t.Context()))
 				case 0:
 					must(t, s.flush())
 				case 1:
@@ -159,14 +169,19 @@ func TestBundledIDsAgainstModel(t *testing.T) {
 	}
 }
 
-// spoilAReceipt flips a bit of one in a table, which may lose its list of keys or its footer too.
+// spoilAReceipt flips a bit of one in a table, which may lose its list of keys or its footer too, or else in a file of IDs.
 func spoilAReceipt(t *testing.T, disk *vfs.MemFS, state *kv.Memory, random *rand.Rand) {
 	ops := slices.DeleteFunc(slices.Collect(state.Dump().Ops()), func(op kv.Op) bool { return len(op.Value) == 0 })
 	if len(ops) == 0 {
 		return
 	}
 	value := ops[random.IntN(len(ops))].Value
-	table := slices.Max(filesWith(t, disk, "node/data/state", string(value)))
+	tables := filesWith(t, disk, "node/data/state", string(value))
+	if len(tables) == 0 {
+		spoilAFileOfIDs(t, disk, value, random.IntN(3))
+		return
+	}
+	table := slices.Max(tables)
 	flipIn(disk, table, value)
 	if random.IntN(3) == 0 {
 		must(t, disk.RemoveAll(strings.TrimSuffix(table, ".sst")+".keys"))

@@ -46,6 +46,9 @@ func (s *Store) Purge(ctx context.Context) error {
 	if err := s.purgeBlobs(ctx, oldBlobs); err != nil {
 		return err
 	}
+	if err := s.engine.PurgeIDs(ctx); err != nil {
+		return err
+	}
 	s.engine.Purge(ctx)
 	if err := disk.WriteTwice(s.opts.FS, s.opts.path(purgedFile), covered); err != nil {
 		return err

@@ -228,7 +228,8 @@ func (r *Reading) fix(s *source) {
 		s.frozen = c.frozen.deltaOf(s.key)
 	}
 	switch {
-	case s.delta.IsWhole(), s.frozen != nil && s.frozen.whole, c.frozen.forgets(s.key), s.key[0] == kv.SpaceTimed && bytes.Compare(s.key, c.lastTimed) > 0:
+	case s.delta.IsWhole(), s.frozen != nil && s.frozen.whole, c.frozen.forgets(s.key), s.key[0] == kv.SpaceTimed && bytes.Compare(s.key, c.lastTimed) > 0,
+		s.key[0] == kv.SpaceReceipt && !c.store.engine.MayHaveUntimed(c.id, s.key):
 		s.base.Record = record.Empty
 		return
 	case !engine.HasRecord(s.key):

@@ -177,6 +177,8 @@ func Open(opts Options) (*Store, error) {
 	upkeep.Go(func() { s.sweepWhenDue(ctx) })
 	upkeep.Go(func() { s.watchSpace(ctx) })
 	upkeep.Go(func() { s.reclaimWhenDue(ctx) })
+	upkeep.Go(func() { s.reclaimIDsWhenDue(ctx) })
+	upkeep.Go(func() { s.reclaimDeletedWhenDue(ctx) })
 	upkeep.Go(func() { s.scrubWhenDue(ctx) })
 	upkeep.Go(func() { s.saveInUseWhenDue(ctx) })
 	s.stopUpkeep = func() { cancel(); upkeep.Wait() }
@@ -222,7 +224,8 @@ func (s *Store) open() (err error) {
 	}
 	if s.engine, err = engine.Open(engine.Options{Dir: o.path(dataDir, stateDir), IncomingDir: o.path(dataDir, incomingDir),
 		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, Waits: &s.waits, BeforeTable: s.syncFiles,
-		Spare: s.spareBytes, NextBlob: func() uint32 { return uint32(s.blobs.NextID()) }, Damaged: s.noteDamage(Tables), Fail: s.check}); err != nil {
+		IDsInFiles: s.idsInFiles,
+		Spare:      s.spareBytes, NextBlob: func() uint32 { return uint32(s.blobs.NextID()) }, Damaged: s.noteDamage(Tables), Fail: s.check}); err != nil {
 		return err
 	}
 	s.blobs.SkipTo(blob.FileID(s.engine.NextBlob()))

@@ -15,7 +15,7 @@ import (
 // the row, and nearly every write brings a request ID. Before format 9 each ID was a row.
 //
 //	key:    'i' chain, and then as a row's key: 0xff, its last ID, its first ID
-//	value:  a whole record, with a field for each ID, whose name leaves out the period
+//	value:  a whole record, with a field for each ID, whose name leaves out the period; or where that lies (idfiles.go)
 //
 // So a chain's bundles lie above all of its rows, and a bundle's key alone says which IDs are lost with it.
 //
@@ -78,13 +78,29 @@ func (r *Reader) bundled(id []byte) ([]byte, bool) {
 		r.ok(r.it.Error())
 		return nil, false
 	}
-	value, err := r.it.ValueAndErr()
-	if !r.ok(err) {
+	if !bundleRange(r.it.Key()).Has(id) {
+		return nil, false
+	}
+	value, ok := r.bundleAt(r.it, &r.bundles)
+	if !ok {
 		return nil, false
 	}
 	ids := record.Indexed{Record: value}
 	field, found := ids.Find(id[periodLen:])
 	return field.Value, found
+}
+
+// bundleAt returns the IDs of the bundle on which an iterator stands, unless it meets damage.
+func (r *Reader) bundleAt(it *pebble.Iterator, files *bundleReader) (record.Record, bool) {
+	value, err := it.ValueAndErr()
+	if !r.ok(err) {
+		return nil, false
+	}
+	ids, err := files.read(r.engine, it.Key(), value)
+	if r.err == nil {
+		r.err = err
+	}
+	return ids, err == nil
 }
 
 // lastBundled returns the end of the last bundle's range, or nil.
@@ -101,6 +117,7 @@ type unbundler struct {
 	reader *Reader
 	left   Span
 	it     *pebble.Iterator // nil until the walk has come to the IDs
+	files  bundleReader
 	fields record.Cursor
 	id     []byte // on which fields stands
 	held   bool   // That ID has yet to be yielded.
@@ -143,17 +160,21 @@ func (u *unbundler) next() bool {
 		if !r.ok(u.it.Error()) || !u.it.Valid() {
 			return false
 		}
-		value, err := u.it.ValueAndErr()
-		if !r.ok(err) {
+		if u.id = bundleRange(u.it.Key()).From; bytes.Compare(u.id, u.left.To) >= 0 {
 			return false
 		}
-		u.fields, u.id = record.Record(value).Fields(), bundleRange(u.it.Key()).From
+		ids, ok := r.bundleAt(u.it, &u.files)
+		if !ok {
+			return false
+		}
+		u.fields = ids.Fields()
 	}
 	u.id = append(u.id[:periodLen], u.fields.Name...)
 	return true
 }
 
 func (u *unbundler) close() {
+	u.files.close()
 	if u.it != nil {
 		u.reader.engine.isDamage(u.it.Close())
 	}

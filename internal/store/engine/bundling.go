@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tallow-arcade/picket/internal/model/record"
 )
 
@@ -28,7 +30,7 @@ func (b *Batch) Bundle(key []byte, delta record.Record) bool {
 		b.finishNewBundle()
 	}
 	if n.first == nil {
-		n.first, n.ids = key, record.NewWhole(slices.Grow(n.ids[:0], maxBundleBytes+2*maxBundledValue))
+		n.first, n.ids = key, record.NewWhole(make([]byte, 0, maxBundleBytes+2*maxBundledValue))
 	}
 	n.last, n.ids = key, n.ids.Add(key[periodLen:], field.Value)
 	return true
@@ -36,9 +38,24 @@ func (b *Batch) Bundle(key []byte, delta record.Record) bool {
 
 func (b *Batch) finishNewBundle() {
 	if n := &b.newBundle; n.first != nil {
-		b.key = appendRow(b.key[:0], b.chain, slices.Concat([]byte{spaceBundles}, n.last, n.first), nil)
-		b.engine.check(b.pebble.Set(b.key, n.ids, nil))
-		n.first = nil
+		row := appendRow(nil, b.chain, slices.Concat([]byte{spaceBundles}, n.last, n.first), nil)
+		b.loose, b.looseBytes = append(b.loose, loose{row, n.ids}), b.looseBytes+len(n.ids)
+		n.first, n.ids = nil, nil
+	}
+}
+
+// setBundles adds their rows to one of Pebble's batches. The caller holds cutting, at least to read, until that is committed.
+func (e *Engine) setBundles(batch *pebble.Batch, bundles []loose, inFiles bool) {
+	if !inFiles || len(bundles) == 0 {
+		for _, b := range bundles {
+			e.check(batch.Set(b.row, b.ids, nil))
+		}
+		return
+	}
+	refs, err := e.ids.put(bundles)
+	e.check(err)
+	for i, ref := range refs {
+		e.check(batch.Set(bundles[i].row, ref, nil))
 	}
 }
 
@@ -79,7 +96,8 @@ func (b *Batch) openBundle(key []byte) {
 		b.oldBundle = oldBundle{Span: Span{AllKeys.To, AllKeys.To}}
 		r.it.SetBounds(bundlesFrom(b.chain, key), prefixEnd(sectionIDs, b.chain))
 		r.it.First()
-		r.each(func(ids []byte) bool {
+		r.each(func([]byte) bool {
+			ids, _ := r.bundleAt(r.it, &r.bundles)
 			b.oldBundle = oldBundle{Span: bundleRange(r.it.Key()), row: bytes.Clone(r.it.Key()), ids: bytes.Clone(ids)}
 			return false
 		})

@@ -80,6 +80,7 @@ func (e *Engine) voidNote() { e.updateNote(func(note *checkpointNote) { note.Flu
 // beforeTable is called before Pebble starts a table.
 func (e *Engine) beforeTable() {
 	e.opts.BeforeTable()
+	e.check(e.ids.sync())
 	e.updateNote(func(*checkpointNote) {})
 }
 

@@ -87,6 +87,7 @@ func (e *Engine) CutOutDamage() {
 			e.opts.Damaged(disk.Damaged("table %s is bad, and has been cut out; %d chains have lost keys with it", path, lost.chains()))
 		}
 	}
+	e.cutOutBundles()
 }
 
 // searchForUnnamed checks all tables if need be, and reports whether it did. That can take minutes, so it holds up nothing.
@@ -527,7 +528,7 @@ func checkBlocks(table *sstable.Reader) error {
 	return table.ValidateBlockChecksums()
 }
 
-// CheckTables reads every block of every table from its file, and has the damaged ones cut out soon.
+// CheckTables reads every block of every table, and every bundle, from its file, and has the damaged ones cut out soon.
 // It gives pace the size of each table that it has read.
 func (e *Engine) CheckTables(ctx context.Context, pace func(bytes int)) {
 	checked := map[string]bool{}
@@ -542,4 +543,5 @@ func (e *Engine) CheckTables(ctx context.Context, pace func(bytes int)) {
 		}
 		pace(int(t.Size))
 	}
+	e.checkBundles(ctx, pace)
 }

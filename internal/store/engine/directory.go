@@ -227,7 +227,7 @@ func (e *Engine) RenewDirectory(ctx context.Context) {
 		d.covered, d.coversAny = d.ended[0].round, true
 	}
 	if !d.coversAny { // The writes before the first round have no stamps.
-		if first && e.hasRoomToFlush() {
+		if first && e.hasRoomFor(0) {
 			_, err := e.db.AsyncFlush()
 			e.check(err)
 		}
@@ -235,11 +235,6 @@ func (e *Engine) RenewDirectory(ctx context.Context) {
 	}
 	dir.covered = d.covered
 	d.publish(dir, e.listTables(ctx, dir, levels))
-}
-
-func (e *Engine) hasRoomToFlush() bool {
-	_, unflushed := e.Usage()
-	return unflushed <= max(e.opts.Spare(), 0)
 }
 
 // listTables fills the directory, and returns its open tables by their paths. The newest come first, should it run out of room.

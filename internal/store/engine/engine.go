@@ -43,6 +43,8 @@ type Options struct {
 	BeforeTable func()
 	// NextBlob returns a number above that of every blob file so far. See Engine.NextBlob.
 	NextBlob func() uint32
+	// IDsInFiles reports whether new bundles of request IDs may go to files of their own. Once it has, it always will.
+	IDsInFiles func() bool
 	// Spare returns how many bytes of the disk may go to flushes, compactions and the lists of keys.
 	Spare func() int64
 	// Damaged is told of each damaged table, once it has been cut out, and of a damaged list of tables.
@@ -65,6 +67,8 @@ type Engine struct {
 	watched  atomic.Int64  // when watchDepth last looked, in Unix seconds
 
 	directories directories
+	ids         idFiles
+	untimed     untimedIDs
 
 	// noting is held from reading the checkpoints until they are noted, and while a chain is replaced. It comes before cutting.
 	noting sync.Mutex
@@ -90,6 +94,8 @@ type Engine struct {
 	mu       sync.Mutex
 	latest   map[view.ChainID]disk.Checkpoint
 	suspects map[string]bool // the paths of tables in which damage has been met
+
+	suspectBundles map[string]bool // the keys of bundles that could not be read from their files
 }
 
 // Open opens the tables, or creates them.
@@ -97,7 +103,10 @@ func Open(opts Options) (*Engine, error) {
 	e := &Engine{opts: opts, demand: newDemand(), cutter: wait.NewSignal(), suspects: map[string]bool{}}
 	e.failedReads.spoiled = map[int]bool{}
 	e.forgetSizes()
-	e.directories.due = wait.NewSignal()
+	e.directories.due, e.untimed.due, e.suspectBundles = wait.NewSignal(), wait.NewSignal(), map[string]bool{}
+	if err := e.ids.open(opts.FS, opts.Dir+idFilesSuffix); err != nil {
+		return nil, err
+	}
 	if err := opts.FS.RemoveAll(opts.IncomingDir); err != nil {
 		return nil, err
 	}
@@ -117,6 +126,7 @@ func Open(opts Options) (*Engine, error) {
 	var cutter sync.WaitGroup
 	cutter.Go(func() { e.cutWhenDue(ctx) })
 	cutter.Go(func() { e.keepDirectory(ctx) })
+	cutter.Go(func() { e.filterUntimedWhenDue(ctx) })
 	e.stopCutter = func() { cancel(); cutter.Wait() }
 	return e, nil
 }
@@ -124,7 +134,7 @@ func Open(opts Options) (*Engine, error) {
 // Close closes the tables. What has not been flushed is lost.
 func (e *Engine) Close() error {
 	e.stopCutter()
-	return e.demand.hurry(e.db.Close)
+	return errors.Join(e.demand.hurry(e.db.Close), e.ids.close())
 }
 
 // Flush makes all that has been written outlast a crash.

@@ -12,8 +12,9 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 )
 
-func testOptions(t *testing.T) Options {
+func testOptions(t testing.TB) Options {
 	return Options{Dir: "state", IncomingDir: "incoming", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler), Pacer: new(pacer.Pacer), Waits: new(disk.Waits),
+		IDsInFiles:  func() bool { return true },
 		Spare:       func() int64 { return 1 << 40 },
 		BeforeTable: func() {}, NextBlob: func() uint32 { return 0 },
 		Damaged: func(err error) { t.Error(err) }, Fail: func(err error) { panic(err) }}

@@ -203,6 +203,7 @@ func (r *Replacement) ingest(at disk.Checkpoint) error {
 	e.cutting.RLock()
 	defer e.cutting.RUnlock()
 	e.directories.replacedIn.Store(e.directories.round)
+	e.untimed.byChain.Delete(r.chain)
 	err := e.demand.hurry(func() error { return e.db.Ingest(context.Background(), r.paths) })
 	if err == nil {
 		r.paths = nil

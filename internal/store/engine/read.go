@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -28,6 +29,8 @@ type Reader struct {
 
 	directory *directory // as it was before the Reader was opened, if there was one
 	group     *groupRows
+	bundles   bundleReader
+	pin       *atomic.Int64 // of the files of IDs
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
@@ -52,9 +55,11 @@ func (e *Engine) cutSince(cuts uint64) error {
 }
 
 func (e *Engine) readFrom(source pebble.Reader, chain view.ChainID, holes holes) *Reader {
+	pin := e.ids.pin()
 	it, err := source.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	e.check(err)
 	r := readers.Get().(*Reader)
+	r.pin = pin
 	r.engine, r.chain, r.it, r.holes, r.gaps, r.err = e, chain, it, holes[chain], holes[gapsID(chain)], nil
 	return r
 }
@@ -62,6 +67,8 @@ func (e *Engine) readFrom(source pebble.Reader, chain view.ChainID, holes holes)
 // Close ends the Reader.
 func (r *Reader) Close() {
 	r.engine.isDamage(r.it.Close())
+	r.bundles.close()
+	r.pin.Add(-1)
 	r.it, r.emptied, r.directory = nil, nil, nil
 	readers.Put(r)
 }
@@ -289,17 +296,21 @@ type Snapshot struct {
 	pebble *pebble.Snapshot
 	holes  holes
 	cuts   uint64
+	pin    *atomic.Int64 // of the files of IDs
 }
 
 // Snapshot does no I/O.
 func (e *Engine) Snapshot(chain view.ChainID) *Snapshot {
-	s := &Snapshot{engine: e, chain: chain, cuts: e.cuts.Load()}
-	s.holes = e.withHoles(func() { s.pebble = e.db.NewSnapshot() }, s.Close)
+	s := &Snapshot{engine: e, chain: chain, cuts: e.cuts.Load(), pin: e.ids.pin()}
+	s.holes = e.withHoles(func() { s.pebble = e.db.NewSnapshot() }, func() { e.check(s.pebble.Close()) })
 	return s
 }
 
 // Close ends the Snapshot.
-func (s *Snapshot) Close() { s.engine.check(s.pebble.Close()) }
+func (s *Snapshot) Close() {
+	s.engine.check(s.pebble.Close())
+	s.pin.Add(-1)
+}
 
 // Fields yields a Put for each field from this one on, in order, whether its key is a record or rows.
 // It returns the field that yield refused, from which to go on, or none. To start, give a key of one zero byte.

@@ -29,6 +29,7 @@ func must(t *testing.T, err error) {
 
 func openOn(t *testing.T, files vfs.FS) *Engine {
 	e, err := Open(Options{Dir: "state", IncomingDir: "incoming", FS: files, Logger: slog.New(slog.DiscardHandler), Pacer: new(pacer.Pacer), Waits: new(disk.Waits),
+		IDsInFiles:  func() bool { return true },
 		Spare:       func() int64 { return 1 << 40 },
 		BeforeTable: func() {}, NextBlob: func() uint32 { return 0 },
 		Damaged: func(error) {}, Fail: func(err error) { panic(err) }})

@@ -26,19 +26,23 @@ func (e *Engine) FlushAtPace(ctx context.Context) bool {
 }
 
 // usage is kept up to date between two calls of Measure, since a small disk can fill meanwhile.
-type usage struct{ tables, unflushed, compacted atomic.Int64 }
+type usage struct {
+	tables, unflushed, compacted atomic.Int64
+	deletions                    atomic.Int64 // about those of records and their rows that have not been flushed
+}
 
 func (u *usage) noteFlush(info pebble.FlushInfo) {
 	for _, table := range info.Output {
 		u.tables.Add(int64(table.Size))
 	}
+	u.deletions.Store(0)
 	// The input counts Pebble's overhead too, so it is more than was added for it.
 	u.unflushed.Add(-min(int64(info.InputBytes), u.unflushed.Load()))
 }
 
-// Usage returns about how many bytes the tables have, and how many are on their way there. It never waits.
+// Usage returns about how many bytes the tables and the files of IDs have, and how many are on their way there. It never waits.
 func (e *Engine) Usage() (tables, unflushed int64) {
-	return e.usage.tables.Load(), e.usage.unflushed.Load()
+	return e.usage.tables.Load() + e.ids.bytes.Load(), e.usage.unflushed.Load()
 }
 
 // maxCompactionBytes is about the most that compactions write before they remove anything.
@@ -69,11 +73,16 @@ func (e *Engine) Pinned() (tables int64, muchMemory bool) {
 const compactStepBytes = 256 << 20
 
 // Compact frees the space of all that has been deleted or overwritten, unless ctx ends first.
-func (e *Engine) Compact(ctx context.Context) {
+func (e *Engine) Compact(ctx context.Context) { e.compactFrom(ctx, sectionCheckpoints) }
+
+func (e *Engine) compactFrom(ctx context.Context, section byte) {
 	levels, err := e.db.SSTables()
 	e.check(err)
-	start := []byte{sectionCheckpoints}
+	start := []byte{section}
 	for _, end := range append(stepEnds(levels[len(levels)-1]), []byte{sectionRows + 1}) {
+		if end[0] < section {
+			continue
+		}
 		if err := e.db.Compact(ctx, start, end, false); ctx.Err() == nil && !errors.Is(err, pebble.ErrCancelledCompaction) && e.isDamage(err) {
 			e.CutOutDamage() // which rewrites that part
 		}

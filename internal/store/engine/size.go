@@ -20,9 +20,23 @@ func (e *Engine) Size(chain view.ChainID) (bytes int64) {
 		if !e.isDamage(err) {
 			bytes += int64(size)
 		}
+		if section == sectionIDs && size > 0 {
+			bytes += e.shareOfIDFiles(size)
+		}
 	}
 	sizes.Store(chain, bytes)
 	return bytes
+}
+
+// shareOfIDFiles takes a chain to have as much of the files of IDs as it has of their section of the tables.
+func (e *Engine) shareOfIDFiles(inTables uint64) int64 {
+	inFiles := e.ids.bytes.Load()
+	if inFiles == 0 {
+		return 0
+	}
+	all, err := e.db.EstimateDiskUsage([]byte{sectionIDs}, []byte{sectionIDs + 1})
+	e.isDamage(err)
+	return int64(float64(inFiles) * float64(inTables) / float64(max(all, inTables)))
 }
 
 func (e *Engine) forgetSizes() { e.sizes.Store(new(sync.Map)) }

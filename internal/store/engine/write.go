@@ -2,10 +2,12 @@ package engine
 
 import (
 	"bytes"
+	"hash/maphash"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -28,9 +30,13 @@ type Batch struct {
 	reader *Reader // nil until it is needed
 	key    []byte  // scratch
 
-	places    []place // of the records that it changes
-	newBundle newBundle
-	oldBundle oldBundle
+	places     []place // of the records that it changes
+	newBundle  newBundle
+	oldBundle  oldBundle
+	loose      []loose // the new bundles that are finished
+	looseBytes int
+	untimed    []uint64 // the hashes of its keys of kv.SpaceReceipt
+	deletions  int64    // of records, and of large keys' rows
 
 	// What it fills: keys, and the rows of a Gap.
 	fills, filledRows Spans
@@ -44,7 +50,7 @@ func (e *Engine) NewBatch(chain view.ChainID) *Batch {
 }
 
 // Full reports whether it is time to commit, and to go on in another Batch.
-func (b *Batch) Full() bool { return b.pebble.Len() >= batchBytes }
+func (b *Batch) Full() bool { return b.pebble.Len()+b.looseBytes >= batchBytes }
 
 // Commit shows the changes and the checkpoint to new Readers. They outlast a crash only once they are flushed.
 func (b *Batch) Commit(at disk.Checkpoint) {
@@ -54,12 +60,17 @@ func (b *Batch) Commit(at disk.Checkpoint) {
 	if b.reader != nil {
 		b.reader.Close()
 	}
-	e.demand.noteRows(now, b.pebble.Len())
-	e.usage.unflushed.Add(int64(b.pebble.Len()))
 	e.watchDepth(now)
-	e.check(b.pebble.Set(prefix(sectionCheckpoints, b.chain), e.encodeCheckpoint(at), nil))
+	inFiles, checkpoint := e.opts.IDsInFiles(), e.encodeCheckpoint(at)
+	defer func() { e.check(e.ids.syncIfDue()) }()
 	e.cutting.RLock()
 	defer e.cutting.RUnlock()
+	e.setBundles(b.pebble, b.loose, inFiles)
+	e.demand.noteRows(now, b.pebble.Len())
+	e.usage.unflushed.Add(int64(b.pebble.Len()))
+	e.usage.deletions.Add(b.deletions)
+	e.check(b.pebble.Set(prefix(sectionCheckpoints, b.chain), checkpoint, nil))
+	e.untimed.add(b.chain, b.untimed)
 	e.setLatest(b.chain, at)
 	e.directories.stamp(b.places)
 	e.commit(b.pebble, b.chain, at)
@@ -102,6 +113,7 @@ func (b *Batch) ChangeRecord(key []byte, delta record.Record) {
 	case !delta.IsWhole():
 		b.engine.check(b.pebble.Merge(b.key, delta, nil))
 	case delta.IsEmpty():
+		b.deletions++
 		b.engine.check(b.pebble.Delete(b.key, nil))
 	case delta.IsSmall():
 		b.engine.check(b.pebble.Set(b.key, delta, nil))
@@ -190,6 +202,15 @@ func (b *Batch) ChangeRows(key []byte, delta record.Record) {
 	if first := delta.Fields(); isID(key) && b.fills == nil && (delta.IsWhole() || first.Next() && len(first.Name) == 0) {
 		b.strike(SpanOf(bytes.Clone(key)))
 	}
+	if key[0] == kv.SpaceReceipt && putsAny(delta) {
+		b.untimed = append(b.untimed, maphash.Bytes(untimedSeed, key))
+		if b.fills == nil {
+			b.engine.untimed.stored.Add(1)
+		}
+	}
+	if delta.IsWhole() && HasRecord(key) {
+		b.deletions += manyRows
+	}
 	if delta.IsWhole() {
 		b.deleteRows(appendRow(nil, b.chain, key, nil), appendRowsEnd(nil, b.chain, key))
 	}
@@ -200,6 +221,9 @@ func (b *Batch) putRows(key []byte, delta record.Record) {
 	for c := delta.Fields(); c.Next(); {
 		if b.key = appendRow(b.key[:0], b.chain, key, c.Name); c.Deleted {
 			b.engine.check(b.pebble.Delete(b.key, nil))
+			if HasRecord(key) {
+				b.deletions++
+			}
 		} else {
 			b.engine.check(b.pebble.Set(b.key, c.Value, nil))
 		}
