@@ -73,6 +73,9 @@ func BenchmarkAging(b *testing.B) {
 					}
 					batch.Commit(disk.Checkpoint{})
 				}
+				for e.Flush(); e.db.Metrics().Compact.NumInProgress > 0; { // The load would outrun them, and so seem cheap.
+					time.Sleep(100 * time.Millisecond)
+				}
 				took, metrics := cpuTime()-began, e.db.Metrics()
 				var total uint64
 				for _, level := range metrics.Levels {
@@ -83,8 +86,8 @@ func BenchmarkAging(b *testing.B) {
 				for range lookups {
 					lookUp(view.ChainID(rand.N(chains)), binary.BigEndian.AppendUint64([]byte{kv.SpaceReceipt}, rand.Uint64()))
 				}
-				b.Logf("%4d million IDs: %5d ns each, and %4d bytes written to tables; %4d MB wait to be compacted; asking Pebble for an untimed ID takes %v",
-					count/1e6, int(took)/(batches*perBatch), int(total-written)/(batches*perBatch), metrics.Compact.EstimatedDebt>>20, (cpuTime()-began)/lookups)
+				b.Logf("%4d million IDs: %5d ns each, and %4d bytes written to tables; asking Pebble for an untimed ID takes %v",
+					count/1e6, int(took)/(batches*perBatch), int(total-written)/(batches*perBatch), (cpuTime()-began)/lookups)
 				written = total
 			}
 		})
