@@ -110,6 +110,7 @@ type node struct {
 	learners                chain.Learners
 	clock                   timeofday.Clock
 	pairs                   *chain.Pairs
+	echoes                  *echoes
 	scrubs                  scrubs
 	expiryPacer             duty.Pacer
 	recountPacer            duty.Pacer
@@ -143,6 +144,7 @@ func Run(ctx context.Context, options Options) error {
 		lookups:           lookups{semaphore: make(chan struct{}, maxLookups)},
 	}
 	n.pairs = chain.NewPairs(pairHost{n}, &n.clock, newIncarnation())
+	n.echoes = newEchoes(n)
 	n.startRounds()
 	defer n.loop.Close()
 	var listeners [view.PeerPort + 1]net.Listener
@@ -223,6 +225,7 @@ func Run(ctx context.Context, options Options) error {
 	n.background(func() { cutAtDeadDisk(n.ctx, n.diskStall, n.server.Cut) })
 	n.background(func() { n.runMovers(n.ctx) })
 	n.background(func() { n.settleHome(home, homeOwed) })
+	n.background(n.echoes.run)
 	n.background(n.warm)
 	n.background(n.watchService)
 	n.background(n.measureUsage)

@@ -20,7 +20,7 @@ const (
 // The budget bounds its queues.
 type diskPool struct {
 	// Reads of keys that are not in memory have readers of their own. So a crowd of idle players who return
-	// holds up neither writes, nor the large values of the players who are in memory.
+	// holds up neither writes, nor the large values of the players who are in memory, nor their rare misses.
 	forMisses, forOthers *readers
 
 	pieces      chan *call
@@ -108,6 +108,19 @@ func (p *Pipeline) roomForPiece(c *call) bool {
 	return false
 }
 
+// A connection misses seldom while at most one of seldomOneIn requests does, or seldomBurst in a row.
+const seldomOneIn, seldomBurst = 64, 32
+
+// missesSeldom counts a miss, and reports whether that is one of few. Such a connection serves active players,
+// and all their replies would wait behind one that queued with a crowd.
+func (p *Pipeline) missesSeldom() bool {
+	if p.missesPaidUpTo+seldomOneIn > p.number {
+		return false
+	}
+	p.missesPaidUpTo = max(p.missesPaidUpTo+seldomOneIn, p.number-min(p.number, seldomOneIn*seldomBurst))
+	return true
+}
+
 func (p *Pipeline) sendToDisk(c *call) {
 	c.atDisk = true
 	p.resume(c)
@@ -117,30 +130,9 @@ func (p *Pipeline) sendToDisk(c *call) {
 	switch d := p.shared.disk; {
 	case c.reading && c.step != readDisk:
 		d.pieces <- c
-	case c.reading && !c.replica.Holds(c.Keys()):
+	case c.reading && !c.replica.Holds(c.Keys()) && !p.missesSeldom():
 		d.forMisses.add(c, c == p.front, p.now)
 	default:
 		d.forOthers.add(c, c == p.front, p.now)
-	}
-}
-
-// sendToHead gives a call to the local head, by way of a disk reader if its keys are not in memory.
-// The head runs one write at a time, under its lock, so a wait for the disk there would be everyone's.
-func (p *Pipeline) sendToHead(c *call) {
-	if !c.replica.Holds(c.Keys()) {
-		p.sendToDisk(c)
-	}
-	if l := c.lane; c.atDisk || len(l.unsent) > 0 {
-		l.unsent = append(l.unsent, c)
-	} else {
-		c.replica.Write(c)
-	}
-}
-
-func (l *slotLane) sendFetched() {
-	for len(l.unsent) > 0 && !l.unsent[0].atDisk {
-		c := l.unsent[0]
-		l.unsent = l.unsent[1:]
-		c.replica.Write(c)
 	}
 }

@@ -2,34 +2,39 @@ package engine
 
 import (
 	"context"
-	"math"
+	"slices"
 
-	"github.com/tallow-arcade/picket/internal/model/record"
+	"github.com/cockroachdb/pebble/v2"
 )
 
-// Pebble frees the room of a deleted key only as later writes push its tombstone down, and after a mass deletion few may come.
+// Pebble drops a deleted key only when new writes push its tombstone down to it, and a quiet node has too few of those.
 const (
-	// The keys' tables are compacted once about one part in deletedShare of them is deleted, and at least minDeletedBytes.
-	deletedShare    = 8
-	minDeletedBytes = 1 << 20
-	// manyRows is what the deletion of a range counts as.
-	manyRows = math.MaxInt32
+	// The keys' tables are written anew once one entry in deletedShare is a tombstone, or so much of their bytes is under one.
+	deletedShare = 8
+	// Tables that are smaller than worthCompacting together are left alone.
+	worthCompacting = 1 << 20
 )
 
-// ReclaimDeleted is a step toward freeing the room of deleted keys, if that is worth it. One step flushes
-// their tombstones. Pebble then estimates what those delete, and by that the next step may compact the keys' tables.
-func (e *Engine) ReclaimDeleted(ctx context.Context) {
-	var size, deleted int64
-	for _, t := range e.liveTables() {
-		if t.Largest.UserKey[0] >= sectionRecords {
-			size += int64(t.Size)
-			deleted += int64(t.TableStats.PointDeletionsBytesEstimate + t.TableStats.RangeDeletionsBytesEstimate)
+// FreeDeleted compacts the records and the rows if much of them has been deleted, unless ctx ends first.
+// It sees only what has been flushed.
+func (e *Engine) FreeDeleted(ctx context.Context) {
+	levels, err := e.db.SSTables()
+	e.check(err)
+	var bytes, covered, entries, deletions uint64
+	for _, table := range slices.Concat(levels...) {
+		if hasKeys(table) {
+			stats := table.TableStats
+			bytes, covered = bytes+table.Size, covered+stats.RangeDeletionsBytesEstimate
+			entries, deletions = entries+stats.NumEntries, deletions+stats.NumDeletions
 		}
 	}
-	switch worthwhile := max(size/deletedShare, minDeletedBytes); {
-	case deleted >= worthwhile:
-		e.compactFrom(ctx, sectionRecords)
-	case e.usage.deletions.Load() >= worthwhile/record.MaxSmallBytes:
-		e.FlushAtPace(ctx)
+	if bytes >= worthCompacting && (deletions*deletedShare > entries || covered*deletedShare > bytes) {
+		last := slices.DeleteFunc(levels[len(levels)-1], func(table pebble.SSTableInfo) bool { return !hasKeys(table) })
+		e.compactFrom(ctx, []byte{sectionRecords}, last)
 	}
+}
+
+func hasKeys(table pebble.SSTableInfo) bool {
+	section := table.Smallest.UserKey[0]
+	return section == sectionRecords || section == sectionRows
 }

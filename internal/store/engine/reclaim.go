@@ -26,16 +26,12 @@ func (e *Engine) FlushAtPace(ctx context.Context) bool {
 }
 
 // usage is kept up to date between two calls of Measure, since a small disk can fill meanwhile.
-type usage struct {
-	tables, unflushed, compacted atomic.Int64
-	deletions                    atomic.Int64 // about those of records and their rows that have not been flushed
-}
+type usage struct{ tables, unflushed, compacted atomic.Int64 }
 
 func (u *usage) noteFlush(info pebble.FlushInfo) {
 	for _, table := range info.Output {
 		u.tables.Add(int64(table.Size))
 	}
-	u.deletions.Store(0)
 	// The input counts Pebble's overhead too, so it is more than was added for it.
 	u.unflushed.Add(-min(int64(info.InputBytes), u.unflushed.Load()))
 }
@@ -73,16 +69,15 @@ func (e *Engine) Pinned() (tables int64, muchMemory bool) {
 const compactStepBytes = 256 << 20
 
 // Compact frees the space of all that has been deleted or overwritten, unless ctx ends first.
-func (e *Engine) Compact(ctx context.Context) { e.compactFrom(ctx, sectionCheckpoints) }
-
-func (e *Engine) compactFrom(ctx context.Context, section byte) {
+func (e *Engine) Compact(ctx context.Context) {
 	levels, err := e.db.SSTables()
 	e.check(err)
-	start := []byte{section}
-	for _, end := range append(stepEnds(levels[len(levels)-1]), []byte{sectionRows + 1}) {
-		if end[0] < section {
-			continue
-		}
+	e.compactFrom(ctx, []byte{sectionCheckpoints}, levels[len(levels)-1])
+}
+
+// compactFrom is given the last level's tables from the start on.
+func (e *Engine) compactFrom(ctx context.Context, start []byte, last []pebble.SSTableInfo) {
+	for _, end := range append(stepEnds(last), []byte{sectionRows + 1}) {
 		if err := e.db.Compact(ctx, start, end, false); ctx.Err() == nil && !errors.Is(err, pebble.ErrCancelledCompaction) && e.isDamage(err) {
 			e.CutOutDamage() // which rewrites that part
 		}

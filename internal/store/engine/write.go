@@ -36,7 +36,6 @@ type Batch struct {
 	loose      []loose // the new bundles that are finished
 	looseBytes int
 	untimed    []uint64 // the hashes of its keys of kv.SpaceReceipt
-	deletions  int64    // of records, and of large keys' rows
 
 	// What it fills: keys, and the rows of a Gap.
 	fills, filledRows Spans
@@ -68,7 +67,6 @@ func (b *Batch) Commit(at disk.Checkpoint) {
 	e.setBundles(b.pebble, b.loose, inFiles)
 	e.demand.noteRows(now, b.pebble.Len())
 	e.usage.unflushed.Add(int64(b.pebble.Len()))
-	e.usage.deletions.Add(b.deletions)
 	e.check(b.pebble.Set(prefix(sectionCheckpoints, b.chain), checkpoint, nil))
 	e.untimed.add(b.chain, b.untimed)
 	e.setLatest(b.chain, at)
@@ -113,7 +111,6 @@ func (b *Batch) ChangeRecord(key []byte, delta record.Record) {
 	case !delta.IsWhole():
 		b.engine.check(b.pebble.Merge(b.key, delta, nil))
 	case delta.IsEmpty():
-		b.deletions++
 		b.engine.check(b.pebble.Delete(b.key, nil))
 	case delta.IsSmall():
 		b.engine.check(b.pebble.Set(b.key, delta, nil))
@@ -208,9 +205,6 @@ func (b *Batch) ChangeRows(key []byte, delta record.Record) {
 			b.engine.untimed.stored.Add(1)
 		}
 	}
-	if delta.IsWhole() && HasRecord(key) {
-		b.deletions += manyRows
-	}
 	if delta.IsWhole() {
 		b.deleteRows(appendRow(nil, b.chain, key, nil), appendRowsEnd(nil, b.chain, key))
 	}
@@ -221,9 +215,6 @@ func (b *Batch) putRows(key []byte, delta record.Record) {
 	for c := delta.Fields(); c.Next(); {
 		if b.key = appendRow(b.key[:0], b.chain, key, c.Name); c.Deleted {
 			b.engine.check(b.pebble.Delete(b.key, nil))
-			if HasRecord(key) {
-				b.deletions++
-			}
 		} else {
 			b.engine.check(b.pebble.Set(b.key, c.Value, nil))
 		}
