@@ -17,6 +17,8 @@ const (
 	overdueAfter = 2 * time.Millisecond
 	// A reader that gives way does so after politeSlice of work without a break.
 	politeSlice = 200 * time.Microsecond
+	// If others then run for coreWanted, it rests for politeRest too.
+	coreWanted, politeRest = 50 * time.Microsecond, 500 * time.Microsecond
 )
 
 // readers run jobs that may wait for the disk. Many may wait at once, but only a share of the cores may compute.
@@ -157,6 +159,9 @@ func (rs *readers) giveWay(r *reader) {
 	defer rs.mu.Lock()
 	began := rs.now()
 	footprint.GiveWay()
+	if rs.now()-began > coreWanted { // Busy cores make every request wait, so some must be left idle.
+		time.Sleep(politeRest)
+	}
 	now := rs.now()
 	r.nextGivingWay = now + max(politeSlice, (now-began)/3)
 }
