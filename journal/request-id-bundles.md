@@ -27,6 +27,8 @@ sees a bundle, so snapshots, digests, backups and supplies are as they were, and
 - **An ID that changes leaves its bundle.** Letting a row hide it would have saved a read, but a purge promises to leave no overwritten value.
 - **An emptied bundle stays,** until it is forgotten. If it went, a new one could take its range, and damage to the tombstone would bring the old one back across it.
 
+From format 11 on, a bundle [lies in a file](request-id-files.md).
+
 The price: bloom filters cannot tell that no bundle has an ID. So a repeat or a late ID reads a block of each level that has bundles of its minute. That was not measured.
 
 ## Measured
