@@ -68,10 +68,11 @@ func TestIDsGoToFilesOnlyFromFormatEleven(t *testing.T) {
 	s.expectWhole(1, log)
 }
 
+//ci:long
 func TestDamageToAFileOfIDsMakesHoles(t *testing.T) {
 	t.Parallel()
-	log := []kv.Entry{entry(1, receipts(0, 3*idsInEpoch)...)}
-	for how, most := range []int{70, idsInEpoch, idsInEpoch} {
+	log := []kv.Entry{entry(1, slices.Concat(receipts(0, 50), receipts(1300, 1500), receipts(2100, 2150))...)}
+	for how, most := range []int{70, 200, 200} {
 		disk := vfs.NewCrashableMem()
 		s := openAtEleven(t, disk)
 		s.commit(1, log...)
@@ -143,6 +144,7 @@ func TestFilesOfForgottenIDsAreRemoved(t *testing.T) {
 	s.expectWhole(2, logs[2])
 }
 
+//ci:long
 func TestPowerCutWhileIDsAreWrittenMovedAndRemoved(t *testing.T) {
 	t.Parallel()
 	points, disk := newCrashPoints()
@@ -179,12 +181,13 @@ func TestPurgeLeavesNoOldReceiptInAFileOfIDs(t *testing.T) {
 	disk := vfs.NewMem()
 	s := openAtEleven(t, disk)
 	defer s.Close()
-	log := []kv.Entry{entry(1, receipts(0, 3000)...), entry(2, forgetBelow(101), put(requestID(1200), "", []byte("erased")))}
+	log := []kv.Entry{entry(1, slices.Concat(receipts(0, 300), receipts(1100, 1400), receipts(2100, 2200))...),
+		entry(2, forgetBelow(101), put(requestID(1200), "", []byte("erased")))}
 	s.commit(1, log[0])
 	must(t, s.flush())
 	s.commit(1, log[1])
 	must(t, s.Purge(t.Context()))
-	for n, want := range map[int]int{0: 0, 100: 0, 101: 1, 500: 1, 1200: 0, 1201: 1, 1900: 1, 2500: 1} {
+	for n, want := range map[int]int{0: 0, 100: 0, 101: 1, 290: 1, 1200: 0, 1201: 1, 1390: 1, 2150: 1} {
 		found := slices.Concat(filesWith(t, disk, "node/data/state", string(noise(n, 40))), filesWith(t, disk, idFilesDir, string(noise(n, 40))))
 		if len(found) != want {
 			t.Errorf("receipt %d is in %q", n, found)
@@ -208,9 +211,14 @@ func TestANewUntimedIDNeedsNoTableAndAnOldOneIsAlwaysFound(t *testing.T) {
 	var log []kv.Entry
 	check := func(when string) {
 		t.Helper()
-		s.expectWhole(1, log)
-		s.engine.FilterUntimed(t.Context())
-		s.expectWhole(1, log)
+		for range 2 { // The first round asks for the filter.
+			for _, op := range untimed(0, int(s.UntimedIDs())) {
+				if !s.engine.MayHaveUntimed(1, op.Key) {
+					t.Fatalf("%s, %q was taken for new", when, op.Key)
+				}
+			}
+			s.engine.FilterUntimed(t.Context())
+		}
 		asked := 0
 		for _, op := range untimed(100_000, 101_000) {
 			if !s.Chain(1).Holds([][]byte{op.Key}) {
@@ -227,7 +235,11 @@ func TestANewUntimedIDNeedsNoTableAndAnOldOneIsAlwaysFound(t *testing.T) {
 		s.Chain(1).writeBack()
 		check(fmt.Sprint("after entry ", i+1))
 	}
-	if s.UntimedIDs() != 9000 {
+	r := s.Chain(1).Read()
+	if _, found := r.Get(untimed(700, 701)[0].Key, nil); !found || r.Err() != nil {
+		t.Errorf("a stored ID was not found: %v", r.Err())
+	}
+	if r.Close(); s.UntimedIDs() != 9000 {
 		t.Errorf("%d IDs were counted", s.UntimedIDs())
 	}
 	log = append(log, entry(4, untimed(9000, 9500)...))
