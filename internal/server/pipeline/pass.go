@@ -24,7 +24,7 @@ const (
 	maxPasses = 512
 	// A slow source gets no reads to show that it has recovered. So it is believed slow for only so many times
 	// as long as its reads took, and at most for maxAvoided.
-	avoidedFor = 20
+	avoidedFor = 40
 	maxAvoided = 10 * time.Second
 )
 
@@ -33,14 +33,17 @@ type promptness struct {
 	mu       sync.Mutex
 	underWay int
 	movedAt  time.Duration // when a read last ended, or began with none under way
-	took     time.Duration // a moving average
+	average  time.Duration // a moving one
+
+	// Reads that memory serves are quick even on a slow disk, so what a slow one took stands for a while.
+	slow, slowUntil time.Duration
 }
 
 func (s *promptness) begin(now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.underWay == 0 {
-		s.took, s.movedAt = s.usual(now), now
+		s.movedAt = now
 	}
 	s.underWay++
 }
@@ -49,25 +52,23 @@ func (s *promptness) end(now, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.underWay--
-	s.took += (took - s.took) / 4
-	s.movedAt = now
-}
-
-func (s *promptness) usual(now time.Duration) time.Duration {
-	if now-s.movedAt > min(avoidedFor*s.took, maxAvoided) {
-		return 0
+	s.average += (took - s.average) / 4
+	if s.movedAt = now; took > slowRead && s.average > slowRead {
+		s.slow, s.slowUntil = took, max(s.slowUntil, now+min(avoidedFor*took, maxAvoided))
 	}
-	return s.took
 }
 
-// expected returns what a read is likely to take, and how many are under way.
-func (s *promptness) expected(now time.Duration) (time.Duration, int) {
+// expected returns what a read is likely to take if that is long, and how many are under way.
+func (s *promptness) expected(now time.Duration) (takes time.Duration, underWay int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.underWay == 0 {
-		return s.usual(now), 0
+	if now < s.slowUntil {
+		takes = s.slow
 	}
-	return max(s.took, now-s.movedAt), s.underWay
+	if s.underWay > 0 {
+		takes = max(takes, now-s.movedAt)
+	}
+	return takes, s.underWay
 }
 
 // pass is what a lane knows of the reads that it passed last.

@@ -2,10 +2,12 @@ package engine
 
 import (
 	"bytes"
+	"hash/maphash"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/record"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/disk"
@@ -28,9 +30,12 @@ type Batch struct {
 	reader *Reader // nil until it is needed
 	key    []byte  // scratch
 
-	places    []place // of the records that it changes
-	newBundle newBundle
-	oldBundle oldBundle
+	places     []place // of the records that it changes
+	newBundle  newBundle
+	oldBundle  oldBundle
+	loose      []loose // the new bundles that are finished
+	looseBytes int
+	untimed    []uint64 // the hashes of its keys of kv.SpaceReceipt
 
 	// What it fills: keys, and the rows of a Gap.
 	fills, filledRows Spans
@@ -44,7 +49,7 @@ func (e *Engine) NewBatch(chain view.ChainID) *Batch {
 }
 
 // Full reports whether it is time to commit, and to go on in another Batch.
-func (b *Batch) Full() bool { return b.pebble.Len() >= batchBytes }
+func (b *Batch) Full() bool { return b.pebble.Len()+b.looseBytes >= batchBytes }
 
 // Commit shows the changes and the checkpoint to new Readers. They outlast a crash only once they are flushed.
 func (b *Batch) Commit(at disk.Checkpoint) {
@@ -54,12 +59,16 @@ func (b *Batch) Commit(at disk.Checkpoint) {
 	if b.reader != nil {
 		b.reader.Close()
 	}
-	e.demand.noteRows(now, b.pebble.Len())
-	e.usage.unflushed.Add(int64(b.pebble.Len()))
 	e.watchDepth(now)
-	e.check(b.pebble.Set(prefix(sectionCheckpoints, b.chain), e.encodeCheckpoint(at), nil))
+	inFiles, checkpoint := e.opts.IDsInFiles(), e.encodeCheckpoint(at)
+	defer func() { e.check(e.ids.syncIfDue()) }()
 	e.cutting.RLock()
 	defer e.cutting.RUnlock()
+	e.setBundles(b.pebble, b.loose, inFiles)
+	e.demand.noteRows(now, b.pebble.Len())
+	e.usage.unflushed.Add(int64(b.pebble.Len()))
+	e.check(b.pebble.Set(prefix(sectionCheckpoints, b.chain), checkpoint, nil))
+	e.untimed.add(b.chain, b.untimed)
 	e.setLatest(b.chain, at)
 	e.directories.stamp(b.places)
 	e.commit(b.pebble, b.chain, at)
@@ -189,6 +198,12 @@ func (b *Batch) lookUp(key []byte, delta record.Record, stub bool) (stored recor
 func (b *Batch) ChangeRows(key []byte, delta record.Record) {
 	if first := delta.Fields(); isID(key) && b.fills == nil && (delta.IsWhole() || first.Next() && len(first.Name) == 0) {
 		b.strike(SpanOf(bytes.Clone(key)))
+	}
+	if key[0] == kv.SpaceReceipt && putsAny(delta) {
+		b.untimed = append(b.untimed, maphash.Bytes(untimedSeed, key))
+		if b.fills == nil {
+			b.engine.untimed.stored.Add(1)
+		}
 	}
 	if delta.IsWhole() {
 		b.deleteRows(appendRow(nil, b.chain, key, nil), appendRowsEnd(nil, b.chain, key))
