@@ -36,6 +36,10 @@ The aim of 100 ms was missed on these cores. Of a stall's 120 ms, about:
 
 Three of the managers' commits are a third of it. The first trial had one, since it had no notice and dropped the † clause.
 
+On the real, shared disk, and with the host's load at four to five times its cores, the drill `stall` saw far longer writes: 0.4 to 1.6 s by itself, and 1.3 to 2.2 s beside
+a second cluster on the same cores. The node stepped aside each time, but the peers' noise had raised the limit to as much as a second. Beside the second cluster the drill
+failed its claim that some stall costs under a lease, and `late` missed the aim of 3 s after an outage, with 3.7 s. Both passed by themselves.
+
 ## Who judges
 
 | Option | Verdict |
