@@ -47,6 +47,9 @@ func (s *Store) Purge(ctx context.Context) error {
 	if err := s.purgeBlobs(ctx, oldBlobs); err != nil {
 		return err
 	}
+	if err := s.engine.PurgeIDs(ctx); err != nil {
+		return err
+	}
 	s.engine.Purge(ctx)
 	for _, dir := range []string{blobDir, stateDir} { // A power cut must not bring back what has been removed.
 		if err := disk.SyncDir(s.opts.FS, s.opts.path(dataDir, dir)); err != nil {
