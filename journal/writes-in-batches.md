@@ -1,0 +1,81 @@
+# Cheaper writes: at the head, and in applying
+
+**The decision.** A write keeps its one general path. That path does less, and a connection's writes take its steps together.
+
+**The aim is missed by far.** Parsing a TXN and running it take about a quarter less, and applying it, with its fetching, about a seventh.
+[The yardstick](limit.md) takes over four fifths less. The changes add about 700 lines, apart from tests.
+
+## The problem, and how we knew
+
+At the peak, queued calls cost 0.87 µs for each operation, running writes 0.50, applying 0.98, and the tables and the feed 0.61. The yardstick spends 0, 0.09, 0.13 and 0.02.
+
+In a profile of `e1856781`'s code at two reads to a write, parsing writes was 3.8% of the nodes, the look for their keys 1.5, running them 8.2, applying 9.0, its fetching 5.0,
+write-backs 6.2 and the feed 1.1. It was flat: but for prefetching, no function of those had over 1.1% to itself. The largest ones were first touches of memory.
+
+## What was changed
+
+| Commit | Change |
+|---|---|
+| e6a5facb | An entry of up to eight ops is applied under one lock, and an op that is alone on its key is not sorted. The fields that applying touches lie together. A write-back merges in one buffer, and its radix sort skips the digits that all keys share |
+| 519a8854 | An overlay indexes its entries only when a lookup passes a filter of 256 bits. A request's hash tag is hashed once, and a TXN of one tag needs no sort of its owners |
+| 21ad4883 | A draft of up to eight ops is searched one by one. Short words are gathered before the digest, and a UUID is parsed by a table |
+| 38ae8c8e | A connection's writes go to their heads together, in three steps that each ask for the memory of the next. The head takes single fields out of the cache (`store.Underlay`). Applying asks for one part of an inventory. Lanes are used again |
+| 89bffd5a | A write of up to three words, such as `SET`, is parsed once. It had been parsed in place as if it were a read, and then again. A call's state is split into five types |
+
+**Why the head may read field by field.** A reading copied each record whole, to show it as of one instant. But a write reads under the overlay, which has every entry that
+could be applied meanwhile, and hides what those change. So any instant will do for each field. Long writes and duties still use a reading.
+
+## What each gained (measured)
+
+Two clusters ran at once on the same four cores, with 3,000 players, two reads to a write and 15,000 operations a second. Their data was in memory. The machine's load average was over 120,
+so the latencies mean nothing, and one build's CPU for an operation moved by a quarter between runs. Cells are shares of a `perf` profile of the five nodes, in percent, for three pairs. Every ledger was correct.
+
+| | Before the first three commits | After | Before 38ae8c8e | After |
+|---|---|---|---|---|
+| Parsing a write | 3.1, 3.7, 3.7 | 2.3, 2.4, 2.7 | 3.0, 2.7, 2.9 | 2.3, 2.9, 2.5 |
+| The look for its keys | 1.1, 1.0, 1.2 | 1.2, 0.9, 1.0 | 1.0, 1.1, 1.1 | 1.0, 1.0, 1.1 |
+| Running and logging it | 5.5, 6.1, 6.0 | 5.3, 5.0, 5.4 | 6.1, 5.7, 6.2 | 4.6, 5.2, 5.3 |
+| Applying | 7.6, 9.5, 8.9 | 6.3, 6.8, 7.4 | 8.3, 6.6, 6.6 | 7.9, 7.3, 7.6 |
+| Its fetching | 3.2, 3.0, 3.4 | 3.1, 3.5, 3.6 | 2.7, 2.8, 2.6 | 2.1, 2.3, 2.6 |
+
+The second column also has the first form of the commit in three hops, and the third has [the indexed records](short-reads.md) besides. The last two differ by that one commit.
+`BenchmarkCold` gave 4.6 µs for an apply before e6a5facb and 3.9 after, in one pair. 89bffd5a was not measured alone, and the runs were too short to judge write-backs.
+
+`bench/writes` times other kinds of write, over TLS and as a tenant. This is one pair, side by side on two cores each, under the same crowding. "After" has all the other work of its day too.
+
+| µs of the nodes' CPU for each | Before | After |
+|---|--:|--:|
+| `SET` | 475 | 318 |
+| A purchase | 506 | 324 |
+| A transfer | 1,940 | 1,545 |
+| A lone write | 6,250 | **7,250** |
+
+An earlier run of each, in turn, had only the newer build under a profiler. It gave 162 and 123 for a `SET` with a lifetime, 203 and 155 for a `MULTI`, 177 and 150 for a script, and 565 and 542 for a save of 10 KB.
+But a plain `SET`, which came first, went from 144 to **200**, and a lone write, which came last, from 2,375 to **6,325**. In the pair a lone write took 9 or 10 ms, so its figure is mostly the CPU of idle nodes.
+It needs a quiet machine.
+
+## What failed, and wrong guesses
+
+- **Asking for one part of an inventory showed no gain.** What the fetching saved, applying lost. `BenchmarkCold` with 20,000 players gave 5.9 and 7.8 µs with it, and 6.0 and 5.7 without.
+  It stays because it asks for 7 lines of a usual inventory in place of 25, which should count once the players are not in the processor's caches (reasoned). Measure it at the peak, and remove it if it does not.
+- **I expected the hand-over to make the look for keys cheaper.** Its share did not move. The gain is in the run, which the same commit's field-by-field reading also changed.
+- **A filter was not enough for the draft.** A purchase that adds a member changes one key twice, so it was indexed all the same: 11% of a warm run. The linear search replaced that.
+- **A prefetch is not free.** On the crowded machine the prefetching instructions themselves were about 5% of a node. Only touching fewer lines helps.
+- **The first profile after the first three commits showed no gain at all.** It came minutes after the one before, on a host that had grown busier. Only pairs could be compared.
+
+## Not built (reasoned)
+
+| | Why not |
+|---|---|
+| A short path for purchases, beside the general one | It might save 3 of the 5 µs that a warm purchase takes to parse and run, or 0.12 µs an operation. It would be receipts, the horizon, budgets and six commands written twice |
+| Notes that point into the entries, in place of copies | The write-back would parse each entry again, from cold memory |
+| One list of applied entries for the node, which the feed sorts into chains later | About 1%. Every reader of a chain's blocks would have to drain it first |
+| Using a write-back's buffer again | A reader may still hold a note, and zeroing a new one is 0.2% |
+
+## What stands in the way
+
+- **A head still runs each write by itself,** with its own lock, reading of the clock and look at its duties. The duties alone are a tenth of the run.
+- **Applying is paid five times,** and touches about 20 lines of a chain's own state before any key: the chain, the feed's block, the log's mark and the notes.
+- **A record that outgrows its class of size is moved and indexed anew.** That is a tenth of applying for purchases, and a quarter for transfers, whose outbox changes size with every entry.
+- **A transfer is still three entries and a goroutine,** at about five times a purchase.
+- **The collector** was 2% of all CPU in `bench/writes`, and allocation 4%. Each member still allocates each entry, which the feed keeps until its block is written.
