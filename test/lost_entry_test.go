@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
+	"github.com/tallow-arcade/picket/internal/lab/fault"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/control"
 )
@@ -20,8 +21,9 @@ import (
 var oneSlowChain = cluster.Config{Settings: view.Settings{Chains: 1, Lease: 2 * time.Second}}
 
 // loseAWriteInFlight stops every node while only the first members have logged a write, and spoils its record on those.
-// If viewIsIssued, those go first, and the others' power fails as the managers issue a view without them.
-func loseAWriteInFlight(t *testing.T, c *cluster.Cluster, logged int, viewIsIssued bool) (f *forgetful, spoilt, sound []*cluster.Process) {
+// The others are frozen, since a head feeds them all. Given a board, only the next is frozen and the head is cut off
+// from the rest. The first members then go first, and the others' power fails as the managers issue a view without them.
+func loseAWriteInFlight(t *testing.T, c *cluster.Cluster, logged int, board *fault.Board) (f *forgetful, spoilt, sound []*cluster.Process) {
 	f = &forgetful{T: t, Cluster: c}
 	awaitWhole(t, f.Cluster)
 	f.set("paid")
@@ -39,7 +41,18 @@ func loseAWriteInFlight(t *testing.T, c *cluster.Cluster, logged int, viewIsIssu
 	for _, node := range spoilt {
 		notes[node] = noteOf(node)
 	}
-	sound[0].Pause()
+	frozen := sound
+	if board != nil {
+		frozen = sound[:1]
+		board.Change([]string{spoilt[0].Name}, func(_ string, faults *fault.Faults) {
+			for _, node := range sound[1:] {
+				faults.Links[view.PeerPort.At(node.Addr)] = fault.Link{Out: fault.Lane{Cut: true}}
+			}
+		})
+	}
+	for _, node := range frozen {
+		node.Pause()
+	}
 	inFlight, head := noise(1, 64), direct(f.Cluster, spoilt[0])
 	defer head.Close()
 	reply := make(chan error, 1)
@@ -52,8 +65,9 @@ func loseAWriteInFlight(t *testing.T, c *cluster.Cluster, logged int, viewIsIssu
 			return nil
 		})
 	}
-	if viewIsIssued {
+	if board != nil {
 		kill(spoilt...)
+		board.Change([]string{spoilt[0].Name}, func(_ string, faults *fault.Faults) { clear(faults.Links) })
 		await(t, f.Cluster, "a view is issued", func(s *control.Status) bool { return s.Chains[0].View > before.View })
 	}
 	if kill(f.Nodes()...); <-reply == nil {
@@ -87,13 +101,21 @@ func TestALostWriteInFlightStopsNoChain(t *testing.T) { // D4
 	t.Parallel()
 	t.Run("on two members", func(t *testing.T) {
 		t.Parallel()
-		f, spoilt, _ := loseAWriteInFlight(t, clustertest.Start(t, oneSlowChain), 2, false)
+		f, spoilt, _ := loseAWriteInFlight(t, clustertest.Start(t, oneSlowChain), 2, nil)
 		startEach(t, f.Nodes()...)
 		f.expectOnlyAside(spoilt)
 	})
 	t.Run("before a view that never opened", func(t *testing.T) {
 		t.Parallel()
-		f, spoilt, _ := loseAWriteInFlight(t, clustertest.Start(t, oneSlowChain), 1, true)
+		board, err := fault.NewBoard()
+		must(t, err)
+		t.Cleanup(board.Close)
+		config, lab := oneSlowChain, clustertest.LabBinary(t)
+		config.Prepare = func(p *cluster.Process) {
+			p.Argv = append(p.Argv, "--faults", board.Addr())
+			p.Argv[0] = lab
+		}
+		f, spoilt, _ := loseAWriteInFlight(t, clustertest.Start(t, config), 1, board)
 		startEach(t, f.Nodes()...)
 		f.expectOnlyAside(spoilt)
 	})
@@ -104,7 +126,7 @@ func TestALostWriteInFlightStopsNoChain(t *testing.T) { // D4
 //ci:long
 func TestALostWriteInFlightIsGivenUpBesideTheLastRelease(t *testing.T) { // D4, U1
 	t.Parallel()
-	f, spoilt, _ := loseAWriteInFlight(t, clustertest.StartRelease(t, lastRelease, oneSlowChain), 2, false)
+	f, spoilt, _ := loseAWriteInFlight(t, clustertest.StartRelease(t, lastRelease, oneSlowChain), 2, nil)
 	for _, node := range spoilt {
 		node.Argv[0] = clustertest.Binary(t)
 	}
@@ -115,7 +137,7 @@ func TestALostWriteInFlightIsGivenUpBesideTheLastRelease(t *testing.T) { // D4, 
 //ci:long
 func TestNodesThatWereDeclaredLostHaltNoChainForAWriteInFlight(t *testing.T) { // C5
 	t.Parallel()
-	f, spoilt, sound := loseAWriteInFlight(t, clustertest.Start(t, oneSlowChain), 2, false)
+	f, spoilt, sound := loseAWriteInFlight(t, clustertest.Start(t, oneSlowChain), 2, nil)
 	startEach(t, sound...)
 	for _, node := range spoilt {
 		eventually(t, func(ctx context.Context) error { return f.Admin().Lost(ctx, node.Name) })
