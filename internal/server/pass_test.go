@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -131,6 +132,29 @@ func TestDisksThatAreSlowTogetherServeEachReadOnce(t *testing.T) {
 		lateRounds(c, reads[:1], replies[:1], "b", "c")
 		if got := c.fetches(); got[0]+got[1]+got[2] != 200 {
 			t.Errorf("the members' disks served %v reads of 200", got)
+		}
+	})
+}
+
+func TestARareMissDoesNotQueueBehindACrowd(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		active := c.connect("a")
+		for range 200 {
+			active.send("GET b").want("$-1")
+		}
+		c.chains[0].evicted.Store("idle", time.Second)
+		c.chains[0].evicted.Store("rare", diskDelay)
+		var crowd []*client
+		for range 40 {
+			crowd = append(crowd, c.connect("a").send("GET {b}idle"))
+		}
+		synctest.Wait()
+		began := time.Now()
+		if active.send("GET {b}rare").want("$-1"); time.Since(began) > 2*diskDelay {
+			t.Errorf("it took %v", time.Since(began))
+		}
+		for _, client := range crowd {
+			client.want("$-1")
 		}
 	})
 }

@@ -36,9 +36,9 @@ func (u *usage) noteFlush(info pebble.FlushInfo) {
 	u.unflushed.Add(-min(int64(info.InputBytes), u.unflushed.Load()))
 }
 
-// Usage returns about how many bytes the tables have, and how many are on their way there. It never waits.
+// Usage returns about how many bytes the tables and the files of IDs have, and how many are on their way there. It never waits.
 func (e *Engine) Usage() (tables, unflushed int64) {
-	return e.usage.tables.Load(), e.usage.unflushed.Load()
+	return e.usage.tables.Load() + e.ids.bytes.Load(), e.usage.unflushed.Load()
 }
 
 // maxCompactionBytes is about the most that compactions write before they remove anything.
