@@ -52,7 +52,7 @@ The second column also has the first form of the commit in three hops, and the t
 
 An earlier run of each, in turn, had only the newer build under a profiler. It gave 162 and 123 for a `SET` with a lifetime, 203 and 155 for a `MULTI`, 177 and 150 for a script, and 565 and 542 for a save of 10 KB.
 But a plain `SET`, which came first, went from 144 to **200**, and a lone write, which came last, from 2,375 to **6,325**. In the pair a lone write took 9 or 10 ms, so its figure is mostly the CPU of idle nodes.
-It needs a quiet machine.
+Two more pairs gave 4,880 and **6,600**, and then, with both under a profiler, 8,347 and 6,733. A third of either profile is Go's scheduler and monitor. It needs a quiet machine.
 
 ## What failed, and wrong guesses
 
