@@ -1,7 +1,7 @@
 # Stars: a commit in three hops, and a smaller steady state
 
 [commit-and-aside](commit-and-aside.md) chose the rule. This entry has what building it showed, and what the work on the cost of 400 chains gained.
-All figures are from a shared host with a load of 20 to 80 on 32 cores. Five nodes and the generator shared four of those, with their data in memory.
+All figures are from a shared host with a load of 20 to 190 on 32 cores. Five nodes and the generator shared four of those, with their data in memory.
 
 ## The problem
 
@@ -13,7 +13,12 @@ Replication's logic and marking keys took 2.0 µs an operation at the peak, and 
 The head feeds every member, each marks to the tail, and the tail commits. Package `flow` turns a view's shape into three spans of mates: the feeder,
 those who are fed, and those whose marks are gathered. The rest of the code asks only for those, but for the form in which a mark travels.
 
-@LATENCY@
+| A lone write, three runs in turn at a load of over 130 | Median, ms | Writes in 4 s |
+|---|---|---|
+| A line | 10.1, 8.3, 11.8 | 331, 297, 265 |
+| A star | 7.5, 7.0, 7.3 | 387, 441, 418 |
+
+Each hop there waited for a core, so only the ratio means anything. It is about 0.7, where the hops alone would give 0.6.
 
 ### What rested on the line (reasoned, then simulated)
 
@@ -42,8 +47,11 @@ Three things were not in the design:
 3. **A star's mark is another kind of message than a line's.** Managers that are rolled back can issue one number twice for the same members. If the shapes differed,
    a line's tail would take one disk's mark for all. With two kinds, such a view only fails to open.
 
-The first two were found by reading, and each has a story in `testdata/star`. The simulator found nothing: @SEEDS@
+The first two were found by reading, and each has a story in `testdata/star`. The simulator found no bug in about 15,000 seeds, of which 8% truncate a proven member's log.
 It tells replicas of other shapes than the planner's in four seeds of seven, since the planner alone would never put a line after a star in one region.
+
+Two checks had rested on the line too. "A moved member joins anew" was caught only because a proven member truncated, which is now allowed. Releases from before
+format 11 still need that rule, so the seeds with only lines keep the old check. And a test kept a write from three members by freezing the first of them.
 
 The design lists a mutant for "commit on five marks at another member". Only the tail hears marks, so the mutant has the head commit on its own.
 
@@ -72,7 +80,7 @@ These were measured together, as the CPU of `chain`, `peer` and `node` over that
 | The star alone | 2.71, 2.49, 2.54 | 1.02, 0.90, 0.91 | 0.55, 0.51, 0.54 | 1.14, 1.08, 1.09 |
 | With these steps | 2.25, 2.08, 2.32 | 0.86, 0.76, 0.85 | 0.44, 0.43, 0.48 | 0.95, 0.88, 0.99 |
 
-That is a seventh less, or about 3.5% of a node under that load. **The aim, that 400 chains cost what five do, is missed.** @CHAINS@
+That is a seventh less, or about 3.5% of a node under that load. **The aim, that 400 chains cost what five do, is missed.** That is judged from the profile, since the one run with five chains was spoiled by the host.
 
 ### Not built
 
@@ -94,8 +102,8 @@ Each chain with a write also gets eight ticks a second, which is a fixed cost of
 ## Stale seeds of mutants
 
 Any change to the protocol outdates every seed in `catching-seeds`. Seeds that are 256 apart play the same stories, so the search now tries those first.
-@MUTANTS@
+A refresh then took 10 minutes on about eight cores, and a run with good seeds 2.4. The three rarest mutants, of M11 and V7, still need over 1,000 such seeds each.
 
 ## Net lines
 
-@LINES@
+About +800 in the product, and +300 in tests and the simulator. Much of it gives old state new types: `flow`, `dirty` and `question`.
