@@ -71,6 +71,21 @@ func TestTheKeysAndCommandsThatAScriptMayUse(t *testing.T) {
 	d.gives("-ERR 'get' cannot be a step of a TRANSFER...", "TRANSFER", "{t}", "id", "4", "GIVE", "{t}n", "{u}n", "1", "2", "GET", "{u}n")
 }
 
+// A script's words lie in a buffer that its next command, or another player's script, writes over.
+func TestAScriptsCommandsReachTheirOwnKeysWhateverRanBefore(t *testing.T) {
+	d := newDB(t)
+	for player := range 10 {
+		wallet := fmt.Sprintf("{p%d}wallet", player)
+		d.gives("+OK", "SET", wallet, "100")
+		d.gives(":99", evalOf("return redis.call('decr', KEYS[1])", wallet)...)
+		d.gives(`"99"`, "GET", wallet)
+		d.gives(`"99"`, "EVAL_RO", "return redis.call('get', KEYS[1])", "1", wallet)
+	}
+	// These two tags share a slot.
+	d.gives(":1", evalOf("redis.call('incr', KEYS[1]) return redis.call('incr', KEYS[2])", "{p1772}n", "{p4000}n")...)
+	d.gives(`*["1" "1"]`, "MGET", "{p1772}n", "{p4000}n")
+}
+
 func TestAScriptsErrorCannotPassForTheClusters(t *testing.T) {
 	d := newDB(t)
 	for _, text := range []string{"MOVED 1 a:1", "INDOUBT x", "UNAVAILABLE x", "TRYAGAIN x", "BEHIND x", "ASKING price", "CLUSTERDOWN: x", "IDREUSED applied", "\\r\\nMOVED 1", ""} {

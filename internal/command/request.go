@@ -64,11 +64,12 @@ func (r *Request) Parse(args [][]byte) error {
 	if cap(r.arena) > maxKeptArena {
 		*r = Request{}
 	}
-	r.keys, r.arena, r.plain, r.txn.steps = r.keys[:0], r.arena[:0], plain{}, r.txn.steps[:0]
+	r.dropKeys()
+	r.plain, r.txn.steps = plain{}, r.txn.steps[:0]
 
 	r.words, r.body, r.sink, r.excused, r.seed = len(args), nil, nil, false, rand.Uint64()
 	r.slot, r.sources, r.hasScript = 0, r.sources[:0], false // A script may have no key.
-	r.user, r.unbound, r.sentBy, r.tag = nil, false, 0, lastTag{}
+	r.user, r.unbound, r.sentBy = nil, false, 0
 	size := 0
 	for _, arg := range args {
 		size += len(arg)
@@ -132,6 +133,9 @@ func (r *Request) parseCall(s *spec, args [][]byte) (call, error) {
 	}
 	return call{spec: s, args: args, keys: r.keys[first:]}, nil
 }
+
+// dropKeys comes before new words are parsed. They may lie where the last ones did, and so where the last tag points.
+func (r *Request) dropKeys() { r.keys, r.arena, r.tag = r.keys[:0], r.arena[:0], lastTag{} }
 
 // addKey adds a user's key. The request's first key decides its slot.
 func (r *Request) addKey(name []byte) error {

@@ -128,7 +128,7 @@ func (h *scriptHost) Permits(words [][]byte) (bool, error) {
 }
 
 func (h *scriptHost) parseAs(s *spec, words [][]byte) (call, error) {
-	h.parser.keys, h.parser.arena = h.parser.keys[:0], h.parser.arena[:0]
+	h.parser.dropKeys()
 	return h.parser.parseCall(s, words[1:])
 }
 
