@@ -46,6 +46,10 @@ Go cannot take the thread's processor away meanwhile, so its next collection sto
 Now `cachestat` says first whether the pages are there, and the files are opened without access times. That is one more system call for each save that is read.
 Before Linux 6.5 the read goes through the scheduler, so a stall holds that worker of the loop, but neither leases nor reports.
 
+**The call would have killed every node that runs under our own unit.** `SystemCallFilter=@system-service` lacks it (systemd 252), and answers with SIGSYS, which cannot be caught.
+A new unit alone is no cure, since an upgrade replaces only the program. So a service with a filter reads as on an older Linux, unless its unit sets `PICKET_CACHESTAT=allowed`, as ours now does.
+The test plants such a filter. It has not been run under systemd itself.
+
 A node's disk was frozen for 3 s, while 400 clients asked for saves that were not in memory. Another read a wallet:
 
 | Its slowest read, ms | |

@@ -12,12 +12,24 @@ import (
 
 var pageBytes = int64(os.Getpagesize())
 
+// systemd's usual filter of system calls lacks cachestat, and kills the caller. Those of containers only return an error.
+// So a service with a filter does without the call, unless its unit says that it may be tried.
+var mayTryCachestat = os.Getenv("INVOCATION_ID") == "" || !callsAreFiltered() || os.Getenv("PICKET_CACHESTAT") == "allowed"
+
+func callsAreFiltered() bool {
+	mode, _ := unix.PrctlRetInt(unix.PR_GET_SECCOMP, 0, 0, 0, 0)
+	return mode == unix.SECCOMP_MODE_FILTER
+}
+
 // ForgoAccessTimes keeps reads of the file out of the file system's journal. Only the file's owner may ask for that.
 func ForgoAccessTimes(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_NOATIME) }
 
 // ReadCached fills dst, which is not empty, if the page cache has all of it. It leaves the disk alone,
 // so its calls are made without telling Go's scheduler, which would wake its monitor thread.
 func ReadCached(fd uintptr, dst []byte, offset int64) bool {
+	if !mayTryCachestat {
+		return ReadOrFetch(fd, dst, offset)
+	}
 	part, found := unix.CachestatRange{Off: uint64(offset), Len: uint64(len(dst))}, unix.Cachestat_t{}
 	if _, _, err := unix.RawSyscall6(unix.SYS_CACHESTAT, fd, uintptr(unsafe.Pointer(&part)), uintptr(unsafe.Pointer(&found)), 0, 0, 0); err != 0 {
 		return ReadOrFetch(fd, dst, offset) // Linux before 6.5 cannot tell. A stall then holds up this thread, but no other.
