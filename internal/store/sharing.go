@@ -28,6 +28,9 @@ const (
 type sharing struct {
 	*Store
 	applied atomic.Int64 // the bytes of large values, since the last spare
+	// counted says that a segment has been adopted, which shows that the file system counts names.
+	// Until then no file is reused, since the log might not see that the feed has a link to it.
+	counted atomic.Bool
 
 	mu             sync.Mutex
 	values, logged int64 // lately: each spare takes a quarter off what came before
@@ -41,7 +44,11 @@ type sharing struct {
 func (s *sharing) Share(spare wal.Spare) bool {
 	// Entries of the present segment and of the one before are yet to be applied. Any later straggler is copied.
 	s.blobs.FinishSegmentsBefore(max(spare.Number, 2) - 2)
-	return s.chooses(spare) && s.blobs.Adopt(spare.Path, spare.Number, int64(spare.Size))
+	if !s.chooses(spare) || !s.blobs.Adopt(spare.Path, spare.Number, int64(spare.Size)) {
+		return false
+	}
+	s.counted.Store(true)
+	return true
 }
 
 func (s *sharing) chooses(spare wal.Spare) bool {
@@ -71,7 +78,7 @@ func (s *sharing) reuse(path string, size int64) bool {
 		s.freed = min(s.freed+int64(float64(size)/leastValueShare), 2*most) // As segments, the same values take more room.
 	}
 	s.mu.Unlock()
-	return pays && s.log.Offer(path, size, most)
+	return pays && s.counted.Load() && s.log.Offer(path, size, most)
 }
 
 // dropUnneeded gives back the room of the free files, unless the log is going to use them.

@@ -211,6 +211,17 @@ func TestNoSegmentIsSharedThatAnotherProgramWouldRecycle(t *testing.T) {
 	}
 }
 
+// Some file systems make hard links, and yet say that each file has one name.
+func TestTheFeedKeepsItsValuesWhereNamesAreNotCounted(t *testing.T) {
+	t.Parallel()
+	s := newSaver(t, saverOptions(vfs.NewMem(), 400), nil)
+	defer s.Close()
+	s.save(200, true)
+	if fed := s.expectAll("where names are not counted"); fed < len(s.log) {
+		t.Errorf("the feed has %d of %d entries", fed, len(s.log))
+	}
+}
+
 // The log, the store and the feed each keep a file for their own time, and any of them may be the last to let go.
 func TestNoFileIsWrittenOverWhileItHasAnotherName(t *testing.T) {
 	t.Parallel()
