@@ -88,6 +88,9 @@ func (r *rounds) exchange() {
 func (r *rounds) beginSync(inRounds bool) {
 	r.maySync.Wake()
 	r.links.holdLinks(inRounds)
+	if !inRounds { // A sync that has ended since the last exchange would wait for another in vain.
+		r.exchange()
+	}
 }
 
 // stop must come before the loop or the store closes. From then on the log waits for nothing.

@@ -27,6 +27,7 @@ type roundsRig struct {
 
 type roundsCounts struct {
 	syncs, toldAtOnce, toldOnRound int
+	sends                          int
 	longestWait                    time.Duration
 }
 
@@ -53,6 +54,7 @@ func (r *roundsRig) sendHeld() { r.locked(r.flush) }
 func (r *roundsRig) flush() {
 	if !r.queuedAt.IsZero() {
 		r.longestWait, r.queuedAt = max(r.longestWait, time.Since(r.queuedAt)), time.Time{}
+		r.sends++
 	}
 }
 
@@ -121,6 +123,10 @@ func TestABusyNodeTellsOfEachSyncOnTheNextRound(t *testing.T) {
 		if c.syncs < 332 || c.syncs > 336 || c.toldAtOnce > 0 || c.toldOnRound < c.syncs-1 || c.longestWait > roundPeriod*2/3 {
 			t.Errorf("333 rounds gave %+v", c)
 		}
+		// A round has 15 entries. The 6 or 7 that come while the links are open may leave alone, and the rest leave together.
+		if c.sends > (7+1)*c.syncs {
+			t.Errorf("too little was held back: %+v", c)
+		}
 
 		time.Sleep(2 * time.Second)
 		r.locked(func() {
@@ -132,11 +138,34 @@ func TestABusyNodeTellsOfEachSyncOnTheNextRound(t *testing.T) {
 }
 
 func TestASyncThatMissesItsRoundIsToldAtOnce(t *testing.T) {
-	for _, syncTakes := range []time.Duration{2300 * time.Microsecond, 21100 * time.Microsecond} {
+	for _, syncTakes := range []time.Duration{2300 * time.Microsecond, 21100 * time.Microsecond, 500100 * time.Microsecond} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newRoundsRig(t).run(200*time.Microsecond, syncTakes, time.Second)
 			if c.syncs < int(time.Second/max(syncTakes, roundPeriod))-1 || c.toldAtOnce < c.syncs-1 || c.longestWait > roundPeriod*2/3 {
 				t.Errorf("syncs of %v gave %+v", syncTakes, c)
+			}
+		})
+	}
+}
+
+// A log that is late can fit a whole sync between an exchange and the next sync's beat. That round may be the last.
+func TestASyncInTheLastRoundIsTold(t *testing.T) {
+	for first := range time.Duration(2) {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRoundsRig(t)
+			r.run(200*time.Microsecond, 300*time.Microsecond, 0)
+			time.Sleep(first * roundPeriod)
+			for end := time.Now().Add(time.Second); time.Now().Before(end); {
+				intoRound := time.Duration(time.Now().UnixNano()) % roundPeriod
+				time.Sleep(2*roundPeriod - intoRound + 100*time.Microsecond)
+				r.locked(func() {
+					if r.unheard > 0 {
+						t.Error("a sync has not been told after a whole round")
+					}
+					r.unheard += 2
+				})
+				r.afterSync(make([]upcoming, 1), 1, false)
+				r.afterSync(make([]upcoming, 1), 1, false)
 			}
 		})
 	}
