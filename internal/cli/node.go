@@ -52,9 +52,9 @@ type NodeCommand struct {
 	// WriteWindow trades purchases' latency for bulk writers' rate. A quarter of the default halved the first, and nearly halved the second
 	// (journal/impatient-clients.md). The default is at the knee. Lower it if batch jobs may take twice as long; the help says when to raise it.
 	WriteWindow ByteSize `default:"512KiB" help:"The bytes of writes that this node's busy clients usually have under way together; it grows by itself while purchases are quick. Raise it if a write takes over 50 ms even on a quiet cluster."`
-	// Round trades a write's latency for CPU: a write takes about two rounds, and has 25 ms (journal/schedule.md).
+	// Round trades a write's latency for CPU: a write takes about four times as long, and has 25 ms (journal/schedule.md).
 	// The default is long since no player notices 10 ms. Shorten it if clients wait for one write after another, and there is CPU to spare.
-	Round time.Duration `default:"5ms" help:"How often a busy node syncs its log and passes writes on; 0 for at once. Shorter rounds make writes quicker, and cost more CPU. Give every node the same."`
+	Round time.Duration `default:"2.5ms" help:"A busy node syncs its log and passes writes on once in twice this time; 0 for at once. A shorter time makes writes quicker, and costs more CPU. Give every node the same."`
 	nodeSecurity
 	relayFlag
 }
@@ -62,7 +62,7 @@ type NodeCommand struct {
 // Validate is called by the parser of the command line.
 func (c *NodeCommand) Validate() error {
 	if c.Round < 0 || c.Round > 25*time.Millisecond {
-		return errors.New("--round must be from 0 to 25ms, since a write waits for several rounds")
+		return errors.New("--round must be from 0 to 25ms, since a write waits about four times as long")
 	}
 	return nil
 }
@@ -106,7 +106,7 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	err = node.Run(ctx, node.Options{
 		Info:   view.NodeInfo{Name: c.Name, Addr: addr, Machine: c.Machine, Zone: c.Zone, Region: c.Region},
 		Listen: c.Listen.String(), Managers: c.Managers, Dir: c.Dir,
-		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate), ScrubEvery: c.ScrubEvery, WriteWindow: int(c.WriteWindow), Round: c.Round,
+		CacheBytes: int64(c.Cache), CopyBytesPerSecond: int64(c.CopyRate), ScrubEvery: c.ScrubEvery, WriteWindow: int(c.WriteWindow), Round: 2 * c.Round,
 		Feed:    feed.Limits{Retention: max(c.FeedRetention, 0), Bytes: int64(c.FeedSize)},
 		Network: network, FS: env.FS, Deaf: env.Deaf, ClockSkew: env.ClockSkew, ClientTLS: clientTLS, Users: users,
 		Logger: logger, Leave: leave, OnWill: onWill,
