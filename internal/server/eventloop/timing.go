@@ -38,7 +38,7 @@ func (l *Loop) KeepRounds(round time.Duration, exchange func(), beginSync func(i
 	})
 }
 
-// NoteWrites counts entries that the log has synced. If it returns true, both functions of KeepRounds will run again.
+// NoteWrites counts entries that the log has synced. If it returns true, KeepRounds' beginSync will run again.
 func (l *Loop) NoteWrites(entries int) (inRounds bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

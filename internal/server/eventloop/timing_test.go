@@ -1,8 +1,10 @@
 package eventloop
 
 import (
+	"errors"
 	"io"
 	"net"
+	"os"
 	"runtime"
 	"testing"
 	"time"
@@ -25,6 +27,8 @@ func TestOnlyACallerWhoWaitsIsServedAtOnce(t *testing.T) {
 		{"one caller", func(int) batch { return batch{1, false} }, false},
 		{"one that seldom sends ahead", func(i int) batch { return batch{1, every(100, i)} }, false},
 		{"callers that often do", func(i int) batch { return batch{1, every(10, i)} }, true},
+		{"callers that always do", func(int) batch { return batch{1, true} }, true},
+		{"one that seldom does, after them", func(i int) batch { return batch{1, every(100, i)} }, false},
 		{"a job's pipelines", func(int) batch { return batch{100, false} }, false},
 		{"many callers that only read", func(i int) batch { return batch{100 + i%7, false} }, true},
 		{"one caller's short pipelines", func(i int) batch { return batch{1 + i%5, false} }, false},
@@ -40,9 +44,13 @@ func TestOnlyACallerWhoWaitsIsServedAtOnce(t *testing.T) {
 	}
 }
 
-// forceBeat gives the loop the schedule of a node that has just had some busy seconds, or else a quiet one's. It needs the lock.
+// forceBeat gives the loop the schedule of a node that has just had some busy seconds, or else a quiet one's.
+// The time of day is then far from any trial.
 func forceBeat(l *Loop, on bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.readClock()
+	l.dayAtEpoch = time.Hour + 200*time.Millisecond - l.now
 	l.pace = pace.NewSchedule(0)
 	for ago := 3 * time.Second; on && ago >= 0; ago -= 10 * time.Millisecond {
 		l.pace.Beat(l.dayAtEpoch + l.now - ago)
@@ -91,13 +99,16 @@ func TestNothingIsStrandedBetweenBeats(t *testing.T) {
 		}
 	})
 	for i := range 600 {
-		l.mu.Lock()
-		forceBeat(l, i/7%4 != 0)
-		l.mu.Unlock()
-		echoed := []byte{byte(i)}
-		client.SetDeadline(time.Now().Add(time.Minute))
+		echoed, onBeat := []byte{byte(i)}, i/7%4 != 0
+		forceBeat(l, onBeat)
 		client.Write(echoed)
-		if _, err := io.ReadFull(client, echoed); err != nil || echoed[0] != byte(i) {
+		err := os.ErrDeadlineExceeded
+		for end := time.Now().Add(time.Minute); errors.Is(err, os.ErrDeadlineExceeded) && time.Now().Before(end); {
+			client.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+			_, err = io.ReadFull(client, echoed)
+			forceBeat(l, onBeat) // A beat with so few requests would end, and that would free what it had stranded.
+		}
+		if err != nil || echoed[0] != byte(i) {
 			t.Fatalf("exchange %d gave %v: %v", i, echoed, err)
 		}
 	}

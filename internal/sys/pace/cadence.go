@@ -4,12 +4,12 @@ import "time"
 
 const (
 	// The requests are counted in windows. One in each second may be a trial.
-	cadenceWindow  = 40 * time.Millisecond
-	windowsInCycle = 25
-	// A beat that has been chosen is tried only in every so many cycles, since a busy node pays dearly for a window without it.
+	cadenceWindow  = 25 * time.Millisecond
+	windowsInCycle = 40
+	// A proven beat is tried only in every so many cycles, since a busy node pays dearly for a window without it.
 	cyclesOnBeat = 3
 	// With fewer requests in a window, too few would share a beat to be worth the wait.
-	leastInWindow = 400
+	leastInWindow = 250
 )
 
 // cadence decides whether the connections that may wait are read only on the beat. One wake-up then serves them all,
@@ -21,12 +21,18 @@ const (
 type cadence struct {
 	on     bool // in the present window
 	chosen bool // for those between two trials
-	// proven says that the beat has passed its last trial. One that it then fails may have met the burst after a stall.
-	proven bool
+	// passedAt is how many requests a window had when the beat passed its last trial, or 0 if it failed.
+	passedAt int
 
 	window            int64
 	requests          int // in it
 	windows, together int // the busy windows of this cycle, and their requests
+}
+
+// proven reports whether the beat passed its last trial, under the load of this cycle. It needs a busy window.
+func (c *cadence) proven() bool {
+	usual := c.together / c.windows
+	return max(usual-c.passedAt, c.passedAt-usual) <= c.passedAt/20
 }
 
 // advance moves on to the window of the time of day.
@@ -40,8 +46,11 @@ func (c *cadence) advance(timeOfDay time.Duration) {
 		if c.chosen {
 			with, without = without, with
 		}
-		passed := with >= without*9/10
-		c.chosen, c.proven = passed || c.proven, passed
+		if with >= without*9/10 {
+			c.chosen, c.passedAt = true, with
+		} else { // A proven beat gets a second trial, since this one may have met the burst after a stall.
+			c.chosen, c.passedAt = c.proven(), 0
+		}
 	}
 	if c.window%windowsInCycle == 0 {
 		c.windows, c.together = 0, 0
@@ -53,6 +62,6 @@ func (c *cadence) advance(timeOfDay time.Duration) {
 	if ended || next < c.window || next-c.window > windowsInCycle { // What was chosen was for another load.
 		*c = cadence{}
 	}
-	trial := next%windowsInCycle == 0 && c.windows >= windowsInCycle/4 && (!c.proven || next/windowsInCycle%cyclesOnBeat == 0)
+	trial := next%windowsInCycle == 0 && c.windows >= windowsInCycle/4 && (!c.proven() || next/windowsInCycle%cyclesOnBeat == 0)
 	c.on, c.window, c.requests = c.chosen != trial, next, 0
 }

@@ -60,7 +60,7 @@ func NewSchedule(round time.Duration) Schedule {
 // NoteRequests counts requests of the clients that may wait for a beat.
 func (s *Schedule) NoteRequests(count int) { s.reads.requests += count }
 
-// NoteWrites counts entries that have been synced. If it returns true, an exchange and a sync are still to come.
+// NoteWrites counts entries that have been synced. If it returns true, a sync's beat is still to come.
 func (s *Schedule) NoteWrites(now time.Duration, count int) (inRounds bool) {
 	if count > 1 {
 		s.sharedAt = now

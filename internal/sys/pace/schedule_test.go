@@ -33,8 +33,7 @@ func TestTheBeatIsKeptOnlyWhileItSlowsNobody(t *testing.T) {
 		least, most   float64
 	}{
 		{"independent players", 120, 120, 0.95, 1},
-		{"a few callers that wait", 100, 120, 0, 0.12}, // These take over from the players unnoticed, until two trials have failed.
-		{"the same, later", 100, 120, 0, 0.05},
+		{"a few callers that wait", 100, 120, 0, 0.05},
 		{"players again", 118, 120, 0.95, 1},
 		{"one caller that waits", 1, 20, 0, 0.05},
 		{"little traffic", 4, 4, 0, 0.001},
@@ -48,6 +47,40 @@ func TestTheBeatIsKeptOnlyWhileItSlowsNobody(t *testing.T) {
 		if share < load.least || share > load.most {
 			t.Errorf("%s: the beat was kept for %.3f of the time", load.name, share)
 		}
+	}
+}
+
+// The callers take over at any moment of the three seconds between two trials. The first trial that follows may still
+// count the players' requests, so the callers may be on the beat for two seconds, and then for a trial in each second.
+func TestCallersWhoWaitSoonLoseThePlayersBeat(t *testing.T) {
+	for late := time.Duration(0); late < 3*time.Second; late += 130 * time.Millisecond {
+		for _, with := range []int{15, 100, 150} {
+			s, now := NewSchedule(someRound), someDay+late
+			shareOnBeat(&s, &now, func(bool) int { return 120 })
+			share := shareOnBeat(&s, &now, func(onBeat bool) int {
+				if onBeat {
+					return with
+				}
+				return with * 6 / 5
+			})
+			if share > 2.0/60+1.0/windowsInCycle {
+				t.Errorf("from %v on, at %d a millisecond, the beat was kept for %.3f of the time", late, with, share)
+			}
+		}
+	}
+}
+
+func TestTheBeatOutlastsABurstInItsTrial(t *testing.T) {
+	s, now := NewSchedule(someRound), someDay
+	shareOnBeat(&s, &now, func(bool) int { return 120 })
+	share := shareOnBeat(&s, &now, func(bool) int {
+		if now%(6*time.Second) < 10*time.Millisecond {
+			return 240
+		}
+		return 120
+	})
+	if share < 0.98 {
+		t.Errorf("the beat was kept for %.3f of the time", share)
 	}
 }
 
