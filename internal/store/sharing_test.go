@@ -274,6 +274,68 @@ func TestAReaderOfTheFeedKeepsItsFileFromBeingWrittenOver(t *testing.T) {
 	must(t, <-settled)
 }
 
+func TestNoPowerCutBringsBackASharedNameThatWasSettled(t *testing.T) {
+	t.Parallel()
+	fs := newNamesFS()
+	s := newSaver(t, saverOptions(fs, 8), nil)
+	defer s.Close()
+	for _, folder := range []string{blobDir, feedDir} {
+		dir := s.opts.path(dataDir, folder)
+		name := path.Join(dir, "other name")
+		f, err := fs.Create(name, vfs.WriteCategoryUnspecified)
+		must(t, err)
+		must(t, cmp.Or(f.Close(), disk.SyncDir(fs, dir), fs.Remove(name), s.sharing.Settle()))
+		if _, err := fs.afterPowerCut(0, nil).Stat(name); err == nil {
+			t.Errorf("a name has come back in %s", folder)
+		}
+	}
+}
+
+// A sweep looks at the request IDs only by their list.
+func TestASweepKeepsARequestIDsValueInASharedFile(t *testing.T) {
+	t.Parallel()
+	fs := newNamesFS()
+	s := newSaver(t, saverOptions(fs, 8), nil)
+	defer s.Close()
+	s.save(50, true)
+	s.write(put("rid", "", s.blobs.Put([]byte("a reply that looks like a reference"))))
+	s.save(200, true)
+	s.expectAll("after the sweeps")
+}
+
+func TestNothingIsSharedOrKeptFreeOnADiskThatIsShortOfRoom(t *testing.T) {
+	t.Parallel()
+	fs := newToldFS(newNamesFS(), toldSize)
+	s := newSaver(t, saverOptions(fs, 8), nil)
+	defer s.Close()
+	free := func() int {
+		names, err := fs.List(s.opts.path(dataDir, logDir))
+		must(t, err)
+		return len(slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != ".free" }))
+	}
+	for s.save(200, true); free() < 2 && len(s.log) < 4000; { // A spare that is under way may take one.
+		s.save(40, true)
+	}
+	if s.sharing.dropUnneeded(); free() == 0 {
+		t.Fatal("no file is kept free while there is room")
+	}
+	fs.free.Store(s.Space().Reserve * 3 / 2)
+	s.lookAtSpace()
+	s.sharing.dropUnneeded()
+	s.save(12, true) // and may be shared
+	if free() > 0 {
+		t.Error("free files are kept")
+	}
+	before := s.blobs.NextID()
+	for range 100 {
+		s.urgeSharing()
+		s.write(put("dsmall", "", noise(len(s.log), blob.MaxInline)))
+	}
+	if begun := s.blobs.NextID() - before; begun > 0 {
+		t.Errorf("%d segments have become blob files", begun)
+	}
+}
+
 var cutsPerStep = flag.Int("cuts-per-step", 4, "how often TestPowerCutWhileFilesAreSharedAndReused cuts the power before each kind of step")
 
 //ci:long

@@ -92,8 +92,8 @@ func (t *slowTables) Flush(context.Context) {
 	t.flushed.Store(uint64(t.log.Chain(0).Applied()))
 }
 
-func openLog(t *testing.T, fs vfs.FS, bytes int64, tables Tables) *Log {
-	l, err := Open(Options{
+func testOptions(fs vfs.FS, bytes int64, tables Tables) Options {
+	return Options{
 		Dir: "log", FS: fs, Bytes: bytes, Logger: slog.Default(), Tables: tables,
 		Synced: func(view.ChainID, uint64) {}, Wrote: func(int, time.Duration) {},
 		Check: func(err error) {
@@ -101,7 +101,11 @@ func openLog(t *testing.T, fs vfs.FS, bytes int64, tables Tables) *Log {
 				panic(err)
 			}
 		},
-	})
+	}
+}
+
+func openLog(t *testing.T, fs vfs.FS, bytes int64, tables Tables) *Log {
+	l, err := Open(testOptions(fs, bytes, tables))
 	if err != nil {
 		t.Fatal(err)
 	}
