@@ -135,6 +135,7 @@ func liveUntilCut(t *testing.T, disk *vfs.MemFS, cacheBytes int64, chains []*his
 		writers.Go(func() { h.write(t, s, upTo) })
 		repeat(func(random *rand.Rand) { h.checkRead(ctx, t, s.Chain(h.id), random) })
 		repeat(func(random *rand.Rand) { h.checkRead(ctx, t, s.Chain(h.id), random) })
+		repeat(func(random *rand.Rand) { h.checkHead(ctx, t, s.Chain(h.id), random) })
 		repeat(func(random *rand.Rand) { h.meddle(ctx, t, s, random) })
 	}
 
@@ -272,6 +273,45 @@ func (h *history) checkRead(ctx context.Context, t *testing.T, c *Chain, random 
 		}) {
 			t.Errorf("chain %d showed %q as at no position from %d to %d", h.id, group, w.from, w.to)
 		}
+	}
+}
+
+// checkHead reads as a head's write does: an Underlay, under the next entries. However many of those are applied meanwhile,
+// it must see just the state after the last.
+func (h *history) checkHead(ctx context.Context, t *testing.T, c *Chain, random *rand.Rand) {
+	w := h.begin()
+	last, forgets := min(w.from+random.Int64N(12), int64(len(h.log))), false
+	var overlay kv.Overlay
+	for _, e := range h.log[w.from:last] {
+		overlay.Add(e.Seq, e.Effects)
+		for op := range e.Effects.Ops() {
+			forgets = forgets || op.Kind == kv.Forget
+		}
+	}
+	under := c.Underlay()
+	defer under.Close()
+	state, want := overlay.Over(under), h.states[last]
+	var wrong []string
+	var values, wanted [][]byte
+	for range pick(random, 3, 40) {
+		key, field := pick(random, historyKeys...), fmt.Append(nil, random.IntN(pick(random, 3, 36)))
+		if forgets && key[0] == kv.SpaceTimed { // An overlay ignores a Forget.
+			continue
+		}
+		value, found := state.Get(key, field)
+		right, exists := want.Get(key, field)
+		values, wanted = append(values, value), append(wanted, right)
+		if found != exists || fmt.Sprint(state.FirstByte(key, field)) != fmt.Sprint(want.FirstByte(key, field)) ||
+			random.IntN(20) == 0 && observe(state, key, field) != observe(want, key, field) {
+			wrong = append(wrong, fmt.Sprintf("%s/%s", key, field))
+		}
+		if random.IntN(200) == 0 {
+			h.await(ctx, 1)
+		}
+	}
+	same := len(wrong) == 0 && slices.EqualFunc(values, wanted, bytes.Equal) // They must have outlasted the later calls.
+	if w.end(); w.to <= last && !w.allows(func(*kv.Memory) bool { return same }) {
+		t.Errorf("chain %d, with entries %d to %d laid over it, showed other values; fields that differed at once: %q", h.id, w.from+1, last, wrong)
 	}
 }
 
