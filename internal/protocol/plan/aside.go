@@ -24,6 +24,9 @@ func (c *draft) aside() group { return c.those(func(m *member) bool { return m.n
 // hearTheLate picks the nodes that are to step aside. Nothing is held against one until a chain has let it go,
 // which takes a notice (M11). So a stall that is shorter than a change of view costs no view, and no strike.
 func (p *planner) hearTheLate(s *State) {
+	if p.settings.Replicas <= fewestDisks { // Only a chain that is amid a replacement could spare one.
+		return
+	}
 	for _, n := range p.nodes {
 		if !n.isLate() || n.Quarantined || n.leaving || n.loading() {
 			continue
@@ -81,6 +84,16 @@ func (c *draft) keepsFloor(keep group) bool {
 	}
 	losesRegion := func(n *node) bool { return !slices.ContainsFunc(kept, n.region.has) }
 	return spansZones(kept) == spansZones(all) && !slices.ContainsFunc(all, losesRegion)
+}
+
+// spared returns the members that are aside, and that M6 leaves to A4. One that the floor has kept for its zone or region
+// goes like any other quarantined node once its grace is over, or it would hold the chain up for good, and never be replaced.
+func (c *draft) spared() group {
+	aside := c.aside()
+	if aside == 0 || (c.everyone()&^c.quarantined()).size() < fewestDisks {
+		return aside
+	}
+	return aside & c.those(func(m *member) bool { return !c.passed(m.node.Since, asideGrace) })
 }
 
 // expectsReturn reports whether the chain keeps its empty places for nodes that have stepped aside.

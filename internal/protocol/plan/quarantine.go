@@ -133,7 +133,7 @@ func (c *draft) keepsOut(n *node) bool { return n.Quarantined && len(c.members) 
 
 // removeQuarantined carries out M6, if enough members remain and nothing is wrong with them.
 func (c *draft) removeQuarantined() bool {
-	going := c.quarantined() &^ c.aside()
+	going := c.quarantined() &^ c.spared()
 	keep := c.everyone() &^ going
 	if keep == c.everyone() || c.running() != c.everyone() || keep.size() < c.safeSize() || keep&c.present() == 0 || !c.mayKeep(keep) {
 		return false
