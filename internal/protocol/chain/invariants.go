@@ -42,6 +42,7 @@ func (r *Replica) CheckInvariants() {
 		r.assert(l.at(r.marker).View == r.view.Number && l.at(r.marker-1).View < r.view.Number, "the marker is the view's first entry (V4)")
 	}
 
+	r.assert(r.isMember() || len(r.undone) == 0 && (len(r.owed) == 0 || !r.replacing), "one that has left keeps only replies whose entries it still holds (A5)")
 	for i, w := range r.owed {
 		r.assert(w.restsOn <= previous.Seq, "a reply rests on an entry of this log (R5)")
 		r.assert(i == 0 || r.owed[i-1].restsOn <= w.restsOn, "replies are owed in the order of their entries (W4)")

@@ -173,7 +173,8 @@ func (w *world) do(line string) error {
 func (n *node) do(verb string, args []string) error {
 	switch verb {
 	case "learn":
-		n.Assign(n.now, &view.Assignment{View: n.newest, Learners: []view.Learner{{Node: n.name, Source: args[0]}}, Gaps: n.gaps, Forked: n.forked})
+		n.Assign(n.now, &view.Assignment{View: n.newest, Learners: []view.Learner{{Node: n.name, Source: args[0]}}, Gaps: n.gaps, Forked: n.forked,
+			Fallback: n.unstored})
 	case "fence", "whole", "halt":
 		n.Assign(n.now, &view.Assignment{View: n.newest, Recovering: verb == "fence", Whole: verb == "whole", Halted: verb == "halt", Gaps: n.gaps})
 	case "tell", "tell-halted":
