@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -25,11 +26,12 @@ var stalledDisk = Drill{
 	nodes:   9,
 	rate:    4000,
 	script: func(r *run) {
-		const lasts, wanted, most = 2 * time.Second, 3, 12
+		// A node takes the stalls of more than two of its eight peers for noise (A1), so only three take turns.
+		const lasts, victims, wanted, most = 2 * time.Second, 3, 3, 12
 		r.wait(learnsPace)
 		prompt := 0
 		for i, nodes := 0, r.shuffled(r.nodes()); i < most && prompt < wanted; i++ {
-			if r.stallOnce(nodes[i%len(nodes)], lasts) {
+			if r.stallOnce(nodes[i%victims], lasts) {
 				prompt++
 			}
 		}
@@ -79,6 +81,8 @@ var lateNode = Drill{
 		r.awaitAllWell()
 
 		r.loseMajorityBeside(victims[3])
+		// On a noisy host M6 may be the first to find any one of them. It would find most without A1, too.
+		r.claim(history.Recovers, "a late node leaves on its own word").Case(r.anySteppedAside(victims[:4]), "none of %v did", group(victims[:4]))
 	},
 }
 
@@ -176,6 +180,19 @@ func (r *run) holdSyncs(nodes group, lasts time.Duration) {
 	ends := time.Now().Add(lasts)
 	r.board.Change(nodes.names(), func(_ string, faults *fault.Faults) { faults.SyncsHeldUntil = ends })
 	r.event(harm, "hold the syncs of %v for %v", nodes, lasts)
+}
+
+func (r *run) anySteppedAside(nodes group) bool {
+	for _, p := range r.managers() {
+		log, err := os.ReadFile(p.LogPath())
+		r.must(err)
+		if slices.ContainsFunc(nodes.names(), func(name string) bool {
+			return strings.Contains(string(log), "node="+name+` reason="it stepped aside because`)
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 func quarantineIn(s *control.Status, p *cluster.Process) *control.Quarantine {
