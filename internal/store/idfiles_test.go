@@ -68,6 +68,24 @@ func TestIDsGoToFilesOnlyFromFormatEleven(t *testing.T) {
 	s.expectWhole(1, log)
 }
 
+// What a start writes to a file of IDs stays there though the start fails, and would leave less room for the next.
+func TestIDsGoToNoFileOnAnExhaustedDisk(t *testing.T) {
+	t.Parallel()
+	disk := newToldFS(vfs.NewMem(), toldSize/32)
+	s := openAtEleven(t, disk)
+	defer s.Close()
+	log := []kv.Entry{entry(1, receipts(0, 100)...), entry(2, receipts(100, 200)...)}
+	for _, e := range log {
+		s.commit(1, e)
+		s.Chain(1).writeBack()
+		disk.free.Store(toldSize)
+	}
+	if got := idsOnDisk(t, disk, 50, 150); !slices.Equal(got, []int{150}) {
+		t.Errorf("the files have %v", got)
+	}
+	s.expectWhole(1, log)
+}
+
 //ci:long
 func TestDamageToAFileOfIDsMakesHoles(t *testing.T) {
 	t.Parallel()
@@ -142,6 +160,26 @@ func TestFilesOfForgottenIDsAreRemoved(t *testing.T) {
 	expect("when only a small chain stays behind", 2500, 3500)
 	s.expectWhole(1, logs[1])
 	s.expectWhole(2, logs[2])
+}
+
+func TestAChainThatForgetsNothingKeepsOnlyTheFilesThatItIsIn(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	s := openAtEleven(t, disk)
+	defer s.Close()
+	still := []kv.Entry{entry(1, receipts(0, 100)...)}
+	s.commit(2, still...)
+	log := []kv.Entry{entry(1, slices.Concat(receipts(1100, 1200), receipts(2100, 2200))...), entry(2, forgetBelow(2*idsInEpoch))}
+	for _, e := range log {
+		s.commit(1, e)
+		s.writeBackAll()
+	}
+	s.engine.ReclaimIDs(t.Context())
+	if got := idsOnDisk(t, disk, 50, 1150, 2150); !slices.Equal(got, []int{50, 2150}) {
+		t.Errorf("the files have %v", got)
+	}
+	s.expectWhole(1, log)
+	s.expectWhole(2, still)
 }
 
 //ci:long

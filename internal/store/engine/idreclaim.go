@@ -50,24 +50,29 @@ func (e *Engine) liveBytes(ctx context.Context, of epoch, most int64) (live int6
 	return live, within
 }
 
-// ReclaimIDs removes the files of the oldest epochs, as far as their IDs have been forgotten. A few chains that stay behind
-// must not keep the files of all. So once the next epoch is sparse too, their bundles go back into their rows.
+// ReclaimIDs removes the files of the epochs whose IDs have been forgotten. A few chains that stay behind must not keep
+// the files of all. So while the oldest epoch is sparse, and the next one too, its bundles go back into their rows.
 func (e *Engine) ReclaimIDs(ctx context.Context) {
 	e.ids.reclaiming.Lock()
 	defer e.ids.reclaiming.Unlock()
 	sizes, emptied := e.ids.epochs(), map[idFile]int64{}
 	epochs := slices.Sorted(maps.Keys(sizes))
-	for i, old := range epochs {
-		live, sparse := e.liveBytes(ctx, old, sizes[old]/sparseShare)
+	for ; len(epochs) > 0; epochs = epochs[1:] {
+		live, sparse := e.liveBytes(ctx, epochs[0], sizes[epochs[0]]/sparseShare)
 		if sparse && live > 0 {
-			if sparse = i+1 < len(epochs) && e.hasRoomFor(live); sparse {
-				_, sparse = e.liveBytes(ctx, epochs[i+1], sizes[epochs[i+1]]/sparseShare)
+			if sparse = len(epochs) > 1 && e.hasRoomFor(live); sparse {
+				_, sparse = e.liveBytes(ctx, epochs[1], sizes[epochs[1]]/sparseShare)
 			}
 		}
 		if !sparse {
 			break
 		}
-		maps.Copy(emptied, e.emptyEpoch(ctx, old, false))
+		maps.Copy(emptied, e.emptyEpoch(ctx, epochs[0], false))
+	}
+	for _, later := range epochs { // A chain that stands still may fill the oldest, for as long as it is down.
+		if _, forgotten := e.liveBytes(ctx, later, 0); forgotten {
+			maps.Copy(emptied, e.emptyEpoch(ctx, later, false))
+		}
 	}
 	e.retire(ctx, emptied)
 	e.removeRetired(ctx)

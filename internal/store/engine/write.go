@@ -60,7 +60,9 @@ func (b *Batch) Commit(at disk.Checkpoint) {
 		b.reader.Close()
 	}
 	e.watchDepth(now)
-	inFiles, checkpoint := e.opts.IDsInFiles(), e.encodeCheckpoint(at)
+	// A file keeps what it was given before a crash, so on a full disk each start that failed would leave less room for the next.
+	inFiles := len(b.loose) > 0 && e.opts.IDsInFiles() && e.opts.Spare() > int64(b.looseBytes)
+	checkpoint := e.encodeCheckpoint(at)
 	defer func() { e.check(e.ids.syncIfDue()) }()
 	e.cutting.RLock()
 	defer e.cutting.RUnlock()
