@@ -447,6 +447,7 @@ type fakeGlance struct {
 	backend.Peek
 	replica *fakeReplica
 	key     []byte
+	closing func() // or nil
 }
 
 func (r *fakeReplica) Attach(g backend.Glance) { g.(*fakeGlance).replica = r }
@@ -456,7 +457,7 @@ func (n *fakeNode) Aim(spare backend.Glance, _ view.ChainID, key []byte) backend
 	if !ok {
 		g = new(fakeGlance)
 	}
-	g.replica, g.key = nil, key
+	*g = fakeGlance{key: key}
 	return g
 }
 
@@ -495,6 +496,9 @@ func (g *fakeGlance) Open() bool {
 
 func (g *fakeGlance) Close() bool {
 	defer g.Peek.Close()
+	if g.closing != nil {
+		g.closing()
+	}
 	return !g.Missed() && g.Err() == nil
 }
 

@@ -22,7 +22,7 @@ func TestARemovedUserBeginsNoRequestAndStaysListed(t *testing.T) {
 		operator := c.connect("a").send("AUTH root p").want("+OK").send(wire("SET", "{b}save", strings.Repeat("x", 1<<20))).want("+OK")
 		partner := c.connect("a").send("AUTH partner p").want("+OK")
 		const reads = 100 // whose replies hold up what follows
-		partner.send(append(strings.Split(strings.Repeat(",GET {b}save", reads), ",")[1:], "DBSIZE", "SET b 1")...)
+		partner.send(append(strings.Split(strings.Repeat(",GET {b}save", reads), ",")[1:], "DBSIZE", "GET b", "SET b 1")...)
 		synctest.Wait()
 
 		os.WriteFile(path, []byte(root+"\n"), 0o600)
@@ -36,7 +36,7 @@ func TestARemovedUserBeginsNoRequestAndStaysListed(t *testing.T) {
 		for range reads + 1 {
 			partner.want("...")
 		}
-		partner.want("-UNAVAILABLE...")
+		partner.want("-UNAVAILABLE...", "-UNAVAILABLE...")
 		operator.send("EXISTS b").want(":0")
 	})
 }
