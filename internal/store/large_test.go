@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -104,5 +106,39 @@ func TestTheEndOfALedgerStaysCachedAsItGrows(t *testing.T) {
 	}
 	if held := s.large.bytes.Load(); held > 40_000 {
 		t.Errorf("its pages take %d bytes", held)
+	}
+}
+
+// A key that was rows is not in the snapshot, and is made again later. A page of it from the meantime would be empty.
+func TestAReadingThatBeganAmidAnInstallLeavesNoPage(t *testing.T) {
+	s, key := roomyStore(t, vfs.NewMem()), []byte("drows")
+	s.commit(1, entry(1, put("dother", "", nil)))
+	c, without := s.Chain(1), s.snapshot(1)
+	makeRows := func() {
+		s.commit(1, entry(2, asRows(string(key))...))
+		must(t, s.flush())
+	}
+	countFields := func(r *Reading) (fields int) {
+		defer r.Close()
+		r.Fields(key, nil, func(_, _ []byte) bool { fields++; return true })
+		return fields
+	}
+	makeRows()
+
+	s.large.mu.Lock() // It stops the install just before that drops the pages.
+	version := s.large.version.Load()
+	var installing sync.WaitGroup
+	installing.Go(func() { s.install(1, without) })
+	for s.large.version.Load() == version {
+		time.Sleep(pollPeriod)
+	}
+	amid := c.Read(key)
+	s.large.mu.Unlock()
+	installing.Wait()
+	countFields(amid)
+
+	makeRows()
+	if got, want := countFields(c.Read(key)), len(asRows(string(key))); got != want {
+		t.Errorf("the key shows %d of its %d fields", got, want)
 	}
 }

@@ -307,7 +307,15 @@ func (c *Chain) replace(s *Snapshot) error {
 	c.startAt(at)
 	c.log.Reset(at)
 	c.feed.Replace(s.feed, at.Generation)
-	c.store.large.deleteChain(c.id)
-	c.store.small.DeleteChain(c.id)
+	c.emptyCaches()
 	return nil
+}
+
+// emptyCaches follows the start of an epoch with other tables. The caller holds writing.
+func (c *Chain) emptyCaches() {
+	c.store.small.DeleteChain(c.id)
+	c.mu.Lock()
+	c.epoch++ // A reading may have met an old stub meanwhile. It must leave no page of a key that has no rows.
+	c.mu.Unlock()
+	c.store.large.deleteChain(c.id)
 }
