@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 )
 
 // This program also plays the watched process and its watcher, which reports to the test's socket.
@@ -48,11 +49,25 @@ func playWatched() {
 			panic("as told")
 		case "exec":
 			syscall.Exec("/proc/self/exe", os.Args, os.Environ())
+		case "close":
+			closeWatchersPipe(w)
 		case "dismiss":
 			w.Dismiss()
 			return
 		default:
 			w.Tell([]byte(lines.Text()))
+		}
+	}
+}
+
+// closeWatchersPipe is a stray close of this process's end.
+func closeWatchersPipe(w *Watcher) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	pipe, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", w.child.Pid, pipeFD))
+	for fd := range 64 {
+		if file, err := os.Readlink(fmt.Sprint("/proc/self/fd/", fd)); err == nil && file == pipe {
+			syscall.Close(fd)
 		}
 	}
 }
@@ -64,6 +79,7 @@ type watched struct {
 	listener net.Listener
 	watcher  *net.UnixConn
 	said     *bufio.Scanner
+	last     string // of the words that it has passed on
 }
 
 func start(t *testing.T, wrapper ...string) *watched {
@@ -99,16 +115,20 @@ func (w *watched) meetWatcher(word string) {
 	w.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(time.Minute))
 	w.watcher, w.said = conn.(*net.UnixConn), bufio.NewScanner(conn)
+	w.last = ""
 	w.expect(word)
 }
 
-// expect passes over repeats of the first word. An empty line stands for the watcher's end.
+// expect passes over repeats of the last word. An empty line stands for the watcher's end.
 func (w *watched) expect(line string) {
 	w.Helper()
-	for w.said.Scan() && w.said.Text() == "first" && line != "first" {
+	for w.said.Scan() && w.said.Text() == w.last {
 	}
 	if w.said.Text() != line || w.said.Err() != nil {
 		w.Fatalf("the watcher said %q (%v), and not %q", w.said.Text(), w.said.Err(), line)
+	}
+	if !strings.HasPrefix(line, "proven") {
+		w.last = line
 	}
 }
 
@@ -159,6 +179,42 @@ func TestAProcessThatRunsOrIsStoppedHasNotExited(t *testing.T) {
 			t.Fatal("its threads do not show its exit")
 		}
 	}
+}
+
+func TestAClosedPipeAloneIsNoProof(t *testing.T) {
+	w := start(t)
+	w.order("close")
+	w.expect("proven false")
+}
+
+// The bell's thread may be the first to end, while another is still sending a reply.
+func TestTheBellAloneIsNoProof(t *testing.T) {
+	w := start(t)
+	file, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", w.watchersPID(), bellFD), os.O_RDWR, 0)
+	must(t, err)
+	defer file.Close()
+	b, err := openBell(int(file.Fd()))
+	must(t, err)
+	b.word.Or(futexOwnerDied)
+	const futexWake = 1
+	syscall.Syscall(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(b.word)), futexWake, 1)
+	for i := range 20 {
+		time.Sleep(5 * time.Millisecond) // for a wrong proof to come
+		w.order(strconv.Itoa(i))
+		w.expect(strconv.Itoa(i))
+	}
+	w.Process.Kill()
+	w.expect("proven true")
+}
+
+// A large process's files close only once its memory has been freed.
+func TestTheProofDoesNotWaitForThePipeToClose(t *testing.T) {
+	w := start(t)
+	pipe, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", w.watchersPID(), pipeFD), os.O_WRONLY, 0)
+	must(t, err)
+	defer pipe.Close()
+	w.Process.Kill()
+	w.expect("proven true")
 }
 
 func TestADismissedWatcherProvesNothing(t *testing.T) {
