@@ -60,12 +60,20 @@ type peer struct {
 	lateAt    Time // when it last said that it was late, or answered late
 }
 
+// delay is when a peer was last late.
+type delay struct {
+	name string
+	at   Time
+}
+
 // Watch is one node's judgment of itself. It is not safe for concurrent use.
 type Watch struct {
 	host     Host
 	limits   limits
 	peers    []peer
 	learning bool
+	// culprit is the peer that had been late most recently as the peers last changed. It may be one no longer.
+	culprit delay
 
 	// These are from the last Look.
 	lookedAt, due Time
@@ -93,6 +101,7 @@ func New(host Host) *Watch {
 
 // Meet names the node's present peers, and says whether it is a learner of any chain.
 func (w *Watch) Meet(peers []Peer, timing view.Timing, learning bool) {
+	w.culprit = w.latest(w.lookedAt)
 	next := make([]peer, len(peers))
 	for i, p := range peers {
 		if known := w.peer(p.Name); known != nil {
@@ -121,18 +130,26 @@ func (w *Watch) Lateness() view.Lateness {
 func (w *Watch) isLate() bool { return w.Lateness().Cause != "" }
 
 // LatePeer returns the peer that has most recently been late, if one has been at any time from since on.
-func (w *Watch) LatePeer(now, since Time) (name string) {
+func (w *Watch) LatePeer(now, since Time) string {
+	if late := w.latest(now); late.at >= since {
+		return late.name
+	}
+	return ""
+}
+
+func (w *Watch) latest(now Time) delay {
+	late := w.culprit
 	for i := range w.peers {
 		p := &w.peers[i]
 		at := p.lateAt
 		if p.owedSince != 0 && w.isOverdue(p, now-p.owedSince) {
 			at = now
 		}
-		if at != 0 && at >= since {
-			name, since = p.Name, at
+		if at != 0 && at >= late.at {
+			late = delay{p.Name, at}
 		}
 	}
-	return name
+	return late
 }
 
 // isOverdue reports whether an answer that takes so long is far later than the quickest of the same round.
