@@ -60,7 +60,7 @@ A trial of 200 lines took an 800 ms stall's slowest write from 815 ms to 83, and
 | A6: W5 stays whole | Its clause marked † stays, which the trial dropped. The head may ask the manager while the marker travels, and one question serves all of a node's short chains. With no majority nobody leaves or returns, so a chain that is short by choice refuses writes | Drop † |
 | A7: Return | A learner returns once its syncs have been quick for its term, which starts at 1 s and doubles. The manager keeps the strikes. An idle learner probes its disk. A node that stays aside for `node-wait` is replaced. Clients go on using it | Return at once |
 | A8: No wave | In a star only the head and the tail have a place, so a newcomer may join before the tail, and nothing is evened out for a minute | Let a newcomer be the head |
-| A9: Proof of an exit | A parent that has waited for the node's exit hands back its promises, and names the process by its random number (L9). A refused connection, a reset or a stopped process is no proof. A `kill -9` of the parent must end the child, and then something else must give the proof | Take a refusal for proof |
+| A9: Proof of an exit | A watcher that has seen the node's exit hands back its promises, and names the process by its random number (L9). A refused connection, a reset or a stopped process is no proof | Take a refusal for proof |
 
 **Notices (M11) stay whole.** A member that steps aside still runs, so its view needs a notice: one more commit, and a sync at the witnesses. A view that opened only on a hand-back would need none, but it is a second way to open a view,
 and a frozen member would then stop its chains until a third. So the notice is made the waiting time. It is posted at the first report, and the view follows only if the node is still late once it is stored. A false alarm then costs no view.
@@ -68,5 +68,5 @@ A witness that is itself late is never needed, since most witnesses are enough.
 
 A1 replaces the thresholds for disks, pauses and lossy links, and most of quarantine. Silence (M2) stays, since it needs no entry in flight.
 
-**Open in A9.** The operator kills the process that they started, which is the parent. So the *watcher* has to be the child: it holds one end of a pipe whose other end only the node has, and the kernel closes that at the exit.
-A closed pipe can come before the node's last thread has stopped sending, so wait on a pidfd. Under systemd and in a container the watcher is killed with the node, unless the unit's `KillMode` spares it, or a small init is PID 1.
+**A9 was built as L13.** The operator kills the process that they started, so the *watcher* is the node's child. It does not wait on a pidfd, as we had planned, since that tells only once
+the node's memory has been freed. [proof-of-exit.md](proof-of-exit.md) has what it rests on instead, and how it outlives the node under systemd and in a container.
