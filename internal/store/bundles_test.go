@@ -90,11 +90,13 @@ func (s *testStore) walked(id view.ChainID, step int) (all kv.Batch) {
 	return all
 }
 
-// The store begins with the rows of format 8, and goes on to bundles in rows and then in files. Its peer never has a bundle.
+// The store begins with the rows of format 8, and goes on to bundles. Its peer never has a bundle.
+// Each seed runs twice: with the bundles in rows throughout, and with those in files from some step on.
 func TestBundledIDsAgainstModel(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*bundleRuns) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for run := range 2 * uint64(*bundleRuns) {
+		seed, toFiles := run/2, run%2 == 1
+		t.Run(fmt.Sprintf("%d,files=%v", seed, toFiles), func(t *testing.T) {
 			t.Parallel()
 			tr, disk := idTraffic{Rand: rand.New(rand.NewPCG(seed, 1))}, vfs.NewCrashableMem()
 			log := []kv.Entry{entry(1, tr.ops()...)}
@@ -121,12 +123,16 @@ func TestBundledIDsAgainstModel(t *testing.T) {
 					must(t, s.apply(1, rest...))
 				}
 			}
+			kinds := 10
+			if toFiles {
+				kinds = 12
+			}
 			for step := range 40 {
-				if step == 40*int(seed%3)/4 {
+				if toFiles && step == 40*int(seed%3)/4 {
 					must(t, s.RequireFormat(format.Eleven))
 				}
 				commit()
-				switch tr.IntN(12) {
+				switch tr.IntN(kinds) {
 				case 4:
 					s.Chain(1).writeBack()
 					s.engine.ReclaimIDs(t.Context())

@@ -126,3 +126,20 @@ func TestTheDirectoryLeavesABadBlockToPebble(t *testing.T) {
 		t.Errorf("a bad block showed %s", got)
 	}
 }
+
+func TestTheDirectoryShowsNothingOfAHole(t *testing.T) {
+	e, err := Open(testOptions(t))
+	must(t, err)
+	defer e.Close()
+	b := e.NewBatch(1)
+	b.ChangeRecord(testKey(0, 1), record.NewWhole(nil).Add(nil, []byte("a wallet")))
+	b.Commit(disk.Checkpoint{Position: view.Position{Seq: 1}})
+	e.Flush()
+	e.RenewDirectory(t.Context())
+	e.Lose(1, SpanOf(testKey(0, 1)))
+	r := e.Read(1)
+	defer r.Close()
+	if got := listed(r.Group, testGroup(0)); got != "false" {
+		t.Errorf("a hole showed %s", got)
+	}
+}
