@@ -330,6 +330,9 @@ func (m *Mending) cut(v Verdict, floor view.Position) Verdict {
 		}
 	}
 	isElsewhere := func(at view.Position) bool {
+		if m.past.mayHaveBypassed(at, own.Tip) { // A log may then outrank the entry, and yet lack it.
+			return false
+		}
 		return slices.ContainsFunc(m.peers, func(peer Peer) bool { return m.past.covers(peer, at) })
 	}
 	if floor == own.Tip || isElsewhere(own.Tip) {
@@ -339,7 +342,7 @@ func (m *Mending) cut(v Verdict, floor view.Position) Verdict {
 	for at, exact := own.Tip, true; at.Seq > own.Checkpoint.Seq; {
 		e, found := own.Find(at.Seq)
 		i := int(at.Seq - own.Checkpoint.Seq - 1)
-		if i < len(v.Entries) && (!found || v.Entries[i].Position == e.Position) {
+		if i < len(v.Entries) && v.Entries[i].View <= at.View && (!found || v.Entries[i].Position == e.Position) {
 			break
 		}
 		if found && len(e.Effects) > 0 && !isElsewhere(e.Position) {

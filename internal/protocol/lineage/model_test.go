@@ -100,13 +100,15 @@ func (c chain) next() (states []chain) {
 		states = append(states, d)
 	}
 	for i, n := range members[1:] {
-		from, d := c.logs[members[i]], c
-		if shared := from.shared(c.logs[n]); from.tip().View == view.Number(c.view) && shared < from.len() { // V4
-			if shared < c.logs[n].len() {
-				d.replaced[n] = c.logs[n]
+		for _, feeder := range []int{members[0], members[i]} { // in a star, and in a line
+			from, d := c.logs[feeder], c
+			if shared := from.shared(c.logs[n]); from.tip().View == view.Number(c.view) && shared < from.len() { // V4
+				if shared < c.logs[n].len() {
+					d.replaced[n] = c.logs[n]
+				}
+				d.logs[n] = from.upTo(shared + 1)
+				states = append(states, d)
 			}
-			d.logs[n] = from.upTo(shared + 1)
-			states = append(states, d)
 		}
 	}
 	if log, d := c.logs[members[len(members)-1]], c; log.tip().View == view.Number(c.view) && log != c.committed &&

@@ -104,10 +104,15 @@ func (p *Past) MustSetAside(at view.Position, isMember bool) bool {
 }
 
 // MayHaveCommittedOthers reports whether an entry is a marker in a gap, by which earlier entries may have committed that the
-// chain lacks although they rank below the gap. That is so if the chain went on from a view between theirs and the marker's,
-// whose head may have held less (V4).
+// chain lacks although they rank below the gap.
 func (p *Past) MayHaveCommittedOthers(e kv.Entry) bool {
-	return slices.ContainsFunc(p.gaps, func(g view.Gap) bool { return g.Holds(e.Position) && e.PrevView < g.After.View })
+	return p.mayHaveBypassed(e.Prev(), e.Position)
+}
+
+// mayHaveBypassed reports whether the chain may lack an entry that has committed along with a later one, which is in a gap.
+// That is so if the chain went on from a view after the earlier entry's, whose head may have held less (V4).
+func (p *Past) mayHaveBypassed(earlier, later view.Position) bool {
+	return slices.ContainsFunc(p.gaps, func(g view.Gap) bool { return g.Holds(later) && earlier.View < g.After.View })
 }
 
 // Surplus reports whether the map has no more use for a node's copy (C4). newest is the last view that the node knows.

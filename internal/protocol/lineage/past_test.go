@@ -48,3 +48,30 @@ func TestADamagedCopyOfAChainThatNeverGotItsSlotsIsSetAside(t *testing.T) { // C
 		}
 	}
 }
+
+// The head of view 2 lacked the write 1.2, and view 3 may then have committed it. The chain has gone on from view 2's
+// marker, so every other log outranks that write, and none has it. The model has no old disks, and so never comes here.
+func TestAWriteThatOnlyALostViewCommittedIsSetAside(t *testing.T) { // C7, D4
+	member := disk{log: line{1, 2, 4}}
+	a := view.Assignment{View: view.View{Number: 4, Members: []view.Member{{Node: "member", Since: 4}}},
+		Gaps: []view.Gap{{After: member.log.at(2), Until: 4}}}
+	for name, test := range map[string]struct {
+		own           disk
+		aside, unread int
+	}{
+		"the write is lost":       {disk{log: line{1, 1, 3}, lost: [maxEntries]bool{1: true}}, 0, 1},
+		"the marker is lost":      {disk{log: line{1, 1, 3}, lost: [maxEntries]bool{2: true}}, 1, 0},
+		"two writes are lost":     {disk{log: line{1, 1, 1, 3}, lost: [maxEntries]bool{1: true, 2: true}}, 0, 2},
+		"no marker is in the gap": {disk{log: line{1, 1}, lost: [maxEntries]bool{1: true}}, 0, 0},
+	} {
+		v := Mend(PastOf(&a), Copy{Tip: test.own.log.tip(), Log: test.own}).Settle(func(want view.Position) ([]kv.Entry, []Peer) {
+			if e, found := member.supplies(want); found {
+				return []kv.Entry{e}, nil
+			}
+			return nil, []Peer{{Node: "member", Tip: member.log.tip(), Reach: member.log.tip()}}
+		})
+		if v.Action != Keep || len(v.Aside) != test.aside || len(v.Unread) != test.unread {
+			t.Errorf("%s: %+v", name, v)
+		}
+	}
+}
