@@ -32,18 +32,11 @@ func (w *world) rollingBack() {
 	states := m.past[first:]
 	noticed := slices.DeleteFunc(slices.Clone(states), func(s *plan.State) bool { return s.Chains[0].Notice == nil })
 	old := oneOf(w, states[0], oneOf(w, states...), oneOf(w, append(noticed, states[0])...))
-	w.part(w.unaware(old))
-	w.run(w.leases(3)) // No report is then on its way, which would raise the alarm.
-
-	w.tracef("the managers return to version %d, with %v", old.Version, old.Chains[0].View)
-	issued, opened := m.state.Chains[0].View.Number, chain.current.Number
-	if opened <= old.Chains[0].View.Number && issued > old.Chains[0].View.Number {
-		return // The forgotten views hold no write, and their numbers may be used again.
+	issued := m.state.Chains[0].View.Number
+	if !w.rollBackTo(old, w.unaware(old)) {
+		return
 	}
-	m.state, m.current, m.proposed, m.rolledBack = old, old.Map(), nil, true
-	w.forgetBars()
-	w.reachIf(opened > old.Chains[0].View.Number, OpenViewForgotten)
-	if m.elect(); w.chance(0.3) { // That alone calls for a view.
+	if w.chance(0.3) { // That alone calls for a view.
 		w.appointWitnesses()
 	}
 	for _, n := range w.nodes {
@@ -55,6 +48,24 @@ func (w *world) rollingBack() {
 		}
 	}
 	w.runUntil(w.leases(6), func() bool { return m.state.Forgotten != "" || m.state.Chains[0].View.Number > issued })
+}
+
+// rollBackTo has managers with no majority return on an earlier state, beside only some nodes. It reports whether they did.
+func (w *world) rollBackTo(old *plan.State, near []*node) bool {
+	m := &w.manager
+	w.part(near)
+	w.run(w.leases(3)) // No report is then on its way, which would raise the alarm.
+
+	w.tracef("the managers return to version %d, with %v", old.Version, old.Chains[0].View)
+	issued, opened := m.state.Chains[0].View.Number, w.chains[0].current.Number
+	if opened <= old.Chains[0].View.Number && issued > old.Chains[0].View.Number {
+		return false // The forgotten views hold no write, and their numbers may be used again.
+	}
+	m.state, m.current, m.proposed, m.rolledBack = old, old.Map(), nil, true
+	w.forgetBars()
+	w.reachIf(opened > old.Chains[0].View.Number, OpenViewForgotten)
+	m.elect()
+	return true
 }
 
 // changeBehindPartition cuts some nodes off or kills them, and may change the witnesses just before.

@@ -48,7 +48,7 @@ func (f *Failure) Error() string {
 // Half of the others go on to the stories of the feed and of damaged logs, and the rest to two of an operator.
 // One in eight ends with the story of restarts from most disks.
 // One seed in 16 also has the story of the time of day, one in 32 that of shared clocks, one in 128 each those of splits and merges and of a late mount,
-// one in 256 each those of their setbacks and of a namesake, and one in 64 each those of three regions and of a chain's end,
+// one in 256 each those of their setbacks, of a namesake and of a rare case, and one in 64 each those of three regions and of a chain's end,
 // and one in eight that of managers that are rolled back.
 func Run(seed uint64, options Options) Result {
 	w := newWorld(seed, 0, options)
@@ -108,6 +108,12 @@ func Run(seed uint64, options Options) Result {
 		w.tracef("the story of views that shrink and never open begins")
 		w.result = first
 		first = w.play(w.shrinkingUnopened)
+	}
+	if first.Failure == nil && seed%rareEvery == firstRareSeed {
+		w = newWorld(seed, rareStory, options)
+		w.tracef("the story of a rare case begins")
+		w.result = first
+		first = w.play(w.stagingARareCase)
 	}
 	if first.Failure == nil && seed%16 == 7 {
 		w = newWorld(seed, 9, options)
