@@ -27,7 +27,7 @@ func (c *cluster) expectLost(ctx context.Context, id view.ChainID) error {
 		return nil
 	}
 	at, err := c.restorationOf(ctx, id)
-	if at.UnderWay() {
+	if at.UnderWay() || c.isLost(id) { // The asking may have brought a newer status.
 		return nil
 	}
 	notLost := fmt.Errorf("chain %d is not lost: `picket status` must say that its members' disks are all empty, or declared lost; "+

@@ -7,8 +7,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/net/control"
+	"github.com/tallow-arcade/picket/internal/protocol/plan"
+	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
 // One command restores all lost chains (B4). It reads everything, then seals each chain, then fills each, and opens none
@@ -45,6 +49,7 @@ func restoreChains(ctx context.Context, options Options, location string, ids []
 		return nil, unchanged(err)
 	}
 	defer c.close()
+	c.awaitReports(ctx, ids)
 	named := roster{ids, c.layout, c.status.Load().Moves}
 	var all losses
 	for _, id := range ids {
@@ -87,6 +92,23 @@ func restoreChains(ctx context.Context, options Options, location string, ids []
 		}
 	}
 	return mended, nil
+}
+
+// awaitReports gives the managers a moment to elect a leader, and that leader to hear the nodes. Until it has, it calls
+// no chain lost, whatever the last status said (M2).
+func (c *cluster) awaitReports(ctx context.Context, named []view.ChainID) {
+	const patience = 5 * time.Second
+	isUnclear := func(chain control.ChainStatus) bool {
+		known := chain.Lost || chain.Writable || chain.Health == string(plan.Restoring)
+		return chain.Health == string(plan.Unheard) || !known && slices.Contains(named, chain.ID)
+	}
+	for began := time.Now(); time.Since(began) < patience; c.refresh(ctx) {
+		status := c.status.Load()
+		if status.Leader != "" && !slices.ContainsFunc(status.Chains, isUnclear) || !wait.Sleep(ctx, status.Pause()) {
+			break
+		}
+	}
+	c.layout = c.status.Load().Layout()
 }
 
 func (c *cluster) expectRestorable(ctx context.Context, s *source, id view.ChainID) error {
