@@ -35,3 +35,13 @@ func TestNoDirtyKeyIsTakenForCleanThroughTruncations(t *testing.T) { // R1, R5
 		}
 	}
 }
+
+// A read of a key that stayed dirty would wait for an entry that may never come.
+func TestATruncatedEntryThatTouchedEveryKeyIsForgotten(t *testing.T) { // R5
+	var set Set
+	set.AddAll(9)
+	set.LowerTo(7)
+	if newest := set.Newest(1, 0); newest != 7 {
+		t.Errorf("a key is dirty up to entry %d of 7", newest)
+	}
+}
