@@ -145,3 +145,25 @@ func TestUnreadWritesMatchAModel(t *testing.T) {
 		s.small.Delete(1, []byte(key))
 	}
 }
+
+// A write-back merges each key's changes in one buffer, and tells the cache of them only when it commits.
+func TestColdKeysThatAreMadeAnewKeepTheirOwnFieldsThroughAWriteBack(t *testing.T) {
+	s, _ := coldStore(t, put("d1", "old", nil), put("d2", "old", nil))
+	want := kv.NewMemory()
+	for i, ops := range [][]kv.Op{
+		{{Kind: kv.Clear, Key: []byte("d1")}, put("d1", "a", []byte("one")), {Kind: kv.Clear, Key: []byte("d2")}, put("d2", "a", []byte("two"))},
+		{put("d1", "b", []byte("one")), put("d2", "b", []byte("two"))},
+	} {
+		e := entry(view.Seq(2+i), ops...)
+		s.commit(1, e)
+		want.Apply(e.Effects)
+	}
+	must(t, s.flush())
+	r := s.Chain(1).Read()
+	defer r.Close()
+	for _, key := range bytes.Fields([]byte("d1 d2")) {
+		if got, want := probe(r, key, []byte("a")), probe(want, key, []byte("a")); !slices.Equal(got, want) {
+			t.Errorf("%s has %q; want %q", key, got, want)
+		}
+	}
+}
