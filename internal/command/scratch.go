@@ -1,8 +1,6 @@
 package command
 
 import (
-	"strings"
-
 	"github.com/tallow-arcade/picket/internal/command/acl"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 )
@@ -34,27 +32,29 @@ func (r *Request) ReadIn(s *Scratch, state kv.Reader, clock kv.Clock, p Protocol
 	return out
 }
 
-// MayRun reports whether a read that is no row seems to be one for Run. A random pick is not,
-// since one that is declined would draw afresh: see Request.seed.
+// MayRun reports whether a read that is no row seems to be one for Run.
 func (l *Lookup) MayRun(words [][]byte) bool {
 	s := l.spec
-	return s.row == nil && len(words) <= fewWords && s.takes(len(words)-1) && (len(words) == 2 || s.role(1) != 'k') &&
-		!strings.Contains(s.name, "rand")
+	return s.row == nil && len(words) <= fewWords && s.takes(len(words)-1) && (len(words) == 2 || s.role(1) != 'k')
 }
 
 // Run is Answer for any other short read of one key. It takes a Request, but one that no pipeline has to keep.
-func (l *Lookup) Run(s *Scratch, words [][]byte, user *acl.User, key kv.Reader, clock kv.Clock, p Protocol, most int, out []byte) (_ []byte, ok bool) {
+// If it declines, any further try must get the same seed: see Request.seed.
+func (l *Lookup) Run(s *Scratch, words [][]byte, user *acl.User, seed uint64, key kv.Reader, clock kv.Clock, p Protocol, most int, out []byte) (_ []byte, ok bool) {
 	r, start := &s.request, len(out)
 	if r.Parse(words) != nil || r.OnlyKey() == nil {
 		return out, false
 	}
-	r.user, r.sink = user, closedSink{}
+	r.user, r.seed, r.sink = user, seed, closedSink{}
 	if r.Permit(words) != nil {
 		return out, false
 	}
 	out = r.read(key, nil, clock, p, out)
 	return out, r.execution.err == nil && out[start] != '-' && len(out)-start <= most
 }
+
+// SetSeed follows Parse, for a read that Run may have tried already.
+func (r *Request) SetSeed(seed uint64) { r.seed = seed }
 
 // closedSink fails a read that has a long reply, or much work to do.
 type closedSink struct{}

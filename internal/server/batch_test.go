@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/server/backend"
+	"github.com/tallow-arcade/picket/internal/server/resp"
 )
 
 func TestReadsThatShareALookAtTheClockAreEachConfirmed(t *testing.T) { // R1
@@ -97,5 +98,24 @@ func TestAPipelineGetsTheSameRepliesOnTheShortPathAsOnTheGeneralOne(t *testing.T
 		if reply != replies[1][i] {
 			t.Fatalf("request %d, %s, got %q, and on the general path %q", i, script[i%len(script)], reply, replies[1][i])
 		}
+	}
+}
+
+func TestAPickWhoseReplyIsTooLongForTheShortPathIsNotDrawnAfresh(t *testing.T) {
+	for _, node := range []string{"c", "d"} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			const picks = 600
+			client := c.connect(node).send(wire("HSET", "b", "short", "v", "long", mib[:resp.Small])).want(":2")
+			long := 0
+			for range picks {
+				if len(client.send("HRANDFIELD b 1 WITHVALUES").reply()) > resp.Small {
+					long++
+				}
+			}
+			// The bounds are seven standard deviations from a half. A second draw would make it a quarter.
+			if long < picks/2-86 || long > picks/2+86 {
+				t.Errorf("at %s, the long one of two fields came up %d times in %d", node, long, picks)
+			}
+		})
 	}
 }

@@ -150,7 +150,7 @@ func TestALookupAnswersAsARequestDoesOrDeclines(t *testing.T) {
 				if isRow {
 					got, ok = lookup.Answer(words, &g, clock, protocol, most, got)
 				} else {
-					got, ok = lookup.Run(&scratch, words, user, &g, clock, protocol, most, got)
+					got, ok = lookup.Run(&scratch, words, user, 0, &g, clock, protocol, most, got)
 				}
 				copies := g.copyTo != nil
 				if !g.Close() || !ok {

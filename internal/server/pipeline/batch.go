@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"hash/maphash"
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -255,7 +256,7 @@ func (p *Pipeline) answer(b *Batch, r *request, terms *Terms, number uint64, out
 	if out = p.label(out, number); isRow {
 		out, ok = r.lookup.Answer(r.own, r.glance, r.replica, terms.Protocol, resp.Small, out)
 	} else {
-		out, ok = r.lookup.Run(&b.scratch, r.own, terms.User, r.glance, r.replica, terms.Protocol, resp.Small, out)
+		out, ok = r.lookup.Run(&b.scratch, r.own, terms.User, p.seedOf(number), r.glance, r.replica, terms.Protocol, resp.Small, out)
 	}
 	sufficed := r.glance.Close()
 	if isRow && ok && !sufficed { // Its value is not in the page cache.
@@ -263,6 +264,9 @@ func (p *Pipeline) answer(b *Batch, r *request, terms *Terms, number uint64, out
 	}
 	return out, ok && sufficed
 }
+
+// seedOf decides a read's random picks. It goes by the request's number, so a read that is split again picks the same.
+func (p *Pipeline) seedOf(number uint64) uint64 { return maphash.Comparable(p.seeds, number) }
 
 // hasLane reports whether calls are under way that a read must not pass.
 func (p *Pipeline) hasLane(key uint64) bool { return len(p.lanes) > 0 && p.lanes[key] != nil }
