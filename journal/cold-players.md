@@ -98,6 +98,14 @@ One of five nodes took 100 ms for each read, at 15,000 operations a second with 
 
 Fetches that memory served had pulled the average down at once. The same measure is kept for each mate, so nobody passes newcomers to a head whose disk is slow, and no message is new.
 
+## Tested by someone else
+
+- The directory and Pebble agreed on 254,000 groups, beside five chains' concurrent writes, fills, copies, flushes and compactions.
+- Passed reads got the head's own answers, also in a transaction, a script and a `WATCH`, among writes in a pipeline, and as a tenant who may not read the key.
+- 40,000 players in caches of 32 MiB kept a correct ledger through a roll from `e1856781`, one node's way back, and the upgrade.
+- `TestALeavingNodeSendsItsClientsElsewhere` gets `INDOUBT` when it is starved of CPU, with or without these changes. Beside a load average of 150 the builds
+  before and after each passed three runs of three on four cores. On two cores they failed three and two of three.
+
 ## What is left
 
 - **A slow disk is tried again with real reads,** which then wait for it: about one second in four has some. A read of the node's own would spare them. A read that is already at the disk is not hedged.

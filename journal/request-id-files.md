@@ -57,8 +57,19 @@ Each took a trip to a disk reader and a look at every level, and then the same l
 **The aim of 1.3 times after 50 million is missed: the engine's part about triples.** The lookups no longer grow, but random keys are rewritten in every level, and 50 million are two levels more than 5 million.
 With the filter, an ID after 50 million still costs less than one look did at the start. To flatten the rest, their receipts would have to leave the tables too, and those are never forgotten and can be erased one by one.
 
+## Tested by someone else
+
+Six nodes took 327,000 IDs with a retention of 100 s, and 91,000 repeats. Every ten seconds a file was removed, cut short or spoilt, or its folder was removed,
+or a node or all were killed, or one was wiped, or a chain was split, or all were purged. No ID ran twice, every repeat got its first reply until it expired,
+and the replicas stayed equal. Each node had one file open at the end, and a last purge left no file and no erased reply. Two faults were found by reading:
+
+- **A live oldest epoch kept all later ones.** A chain that is down forgets nothing, and on a node with few chains it has over a quarter of an epoch.
+  Now each later epoch is asked for one live bundle, and goes if it has none.
+- **A start that failed on a full disk left less room for the next,** since what its replay had written to a file stayed. Bundles now go into their rows while the disk has no room to spare.
+
 ## What is left
 
+- What a crash or a replay leaves in a file with no row for it stays until its epoch goes, or until a purge.
 - A copy of a chain writes each ID as a row, so a node that has been copied compacts that day's IDs as before.
 - A missing file is found by the first read, sweep, copy or scrub that needs it, and not at the start.
 - A chain that has left a node leaves its bundles in the files until their epoch is mostly dead, or until a purge.
