@@ -30,7 +30,13 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [second-sync](second-sync.md): half as many group commits, and why the next frame cannot be the note
 - [lease](lease.md): how long a failover takes, and keeping reads going through it
 - [pair-leases](pair-leases.md): leases for each pair of nodes, resting replicas, and what an idle node costs
-- [commit-and-aside](commit-and-aside.md): the rules for a commit in four hops, and for a late member to step aside; not built
+- [commit-and-aside](commit-and-aside.md): the rules for a shorter commit, and for a late member to step aside, as they were set before any code
+- [stars](stars.md): a commit in three hops, what had rested on the line, and why 400 chains still cost more than five
+- [schedule](schedule.md): one schedule for the exchange, the sync and the beat; why the beat stays short, and chains keep their locks
+- [writes-in-batches](writes-in-batches.md): a cheaper draft, single fields at the head, and a connection's writes handed over together
+- [proof-of-exit](proof-of-exit.md): a watcher proves a crash before the kernel has freed the memory, so no lease is waited out
+- [late-replies](late-replies.md): the Go client's second reads, and why a read waits out a failover
+- [lost-packets](lost-packets.md): what one socket can do about TCP's 200 ms
 - [notices](notices.md): witnesses that remember each removal, so that managers may forget; empty folders; `min-replicas`
 - [chain-eras](chain-eras.md): telling a chain from an earlier one with its ID, with no random token
 - [operator-moves-time](operator-moves-time.md): no jump of the clocks is believed by waiting, and no overdue key is shown
@@ -77,6 +83,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [power-cut](power-cut.md): why a power cut left the heads uneven, and restarting chains whole
 - [restart-from-most](restart-from-most.md): going on after a power cut without the nodes that stay away
 - [names](names.md): stale names and slow resolvers, for every dial
+- [stepping-aside](stepping-aside.md): a late node leaves its chains on its own word, and returns with no copy
 - [sick-nodes](sick-nodes.md): judging a node that stalls or loses packets once, and keeping it out until it is steady
 - [manager-memory](manager-memory.md): a manager that comes back with an old disk, and all of them with none
 - [election-timers](election-timers.md): why a slow disk deposed one leader after another
@@ -100,6 +107,11 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [read-affinity](read-affinity.md): why the Go client keeps a slot to one member
 - [warm-restarts](warm-restarts.md): a restart that loads what was in use
 - [pages](pages.md): large keys by the page
+- [writing-a-save-once](writing-a-save-once.md): a segment of the log that doubles as a blob file, and what that did to the bytes written
+- [never-lengthen-a-stall](never-lengthen-a-stall.md): the log's wait for the tables, the write window in slow spells, and the read that silenced nodes
+- [deleted-keys](deleted-keys.md): how a quiet node gives back the room of deleted small keys
+- [cold-players](cold-players.md): a directory in place of Pebble's iterators, one fetch for a login, and reads that go round a slow disk
+- [request-id-files](request-id-files.md): a day's IDs leave the compactions, and a filter for IDs that are no UUIDv7s
 - [fewer-bytes](fewer-bytes.md): compression measured and left off, and why saves are still written twice
 - [cold-start](cold-start.md): why requests waited after a power cut, and what bounds loading
 - [warm-mates](warm-mates.md): after a power cut, reading from whichever member has loaded the chain
@@ -186,4 +198,6 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [speed-history](speed-history.md): what rebuilding the store and the request path gained, and the aims that it missed
 - [load-generator](load-generator.md): offering peak load on time, and checking every answer
 - [comparison](comparison.md): setting up etcd and Redis fairly
+- [limit](limit.md): a prototype carries the peak at 1.7 µs an operation, and what each of its choices gains
+- [new-core](new-core.md): all the steps toward that limit together: a quarter more work, where four times was the aim, and what is in the way
 - [roofline](roofline.md): what the hardware allows, against what a node takes

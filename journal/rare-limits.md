@@ -53,6 +53,8 @@ hold. The rules are those of [the protocol](../docs/protocol.md).
 
 ## Slow nodes, networks and disks
 
+These hold for what [stepping aside](stepping-aside.md#what-is-left) does not catch, and for every node before format 11.
+
 - A [quarantined](../docs/runbook.md#a-node-is-quarantined) node's chains stay a member short if no node is spare. While half of a node's peers are short of CPU, it is not quarantined for being slow.
   Nor is a sick node while a fifth of the machines are quarantined already, or while most of its peers have trouble of their own. One lossy or slow link, or a loss of under 2%, is left alone.
   With much data, a slow node holds its chains up for ten seconds before it is taken out, and for a minute if it is short of CPU. One whose slowness comes and goes more often than that stays in.

@@ -1,0 +1,65 @@
+# The steps toward the limit, together
+
+**The aim of four times the work for each CPU second is missed by far: the peak gained about a quarter.** An operation takes 10.5 µs, against 13.0 for `e1856781` and 1.9 for [the yardstick](limit.md).
+The typical write is a fifth quicker, and the p99 of writes amid real saves is less than half. Each step's own gain is in its entry:
+[stars](stars.md), [schedule](schedule.md), [short-reads](short-reads.md), [writes-in-batches](writes-in-batches.md) and [request-id-files](request-id-files.md).
+
+## The runs (measured)
+
+The two builds took turns on a virtual machine of 32 cores that ran nothing else, with one disk. No run is left out. No request failed, and every ledger was correct. Latencies are in ms.
+
+| Load, and the new build | | µs an operation | Read p99 | Write median | Write p99 | Waited for the host, s |
+|---|---|---|---|---|---|---|
+| The peak, 300,000 players, 10 s | Old | 13.0, 13.0, 14.1 | 3.9, 4.1, 4.0 | 13.0, 14.2, 12.2 | 32, 36, 35 | 1.7, 1.6, 1.0 |
+| e8f9591d | New | **12.1, 9.0, 10.5** | 5.1, 4.3, 4.3 | 11.1, 10.5, 10.9 | 55, 78, 33 | 1.0, 0.5, 0.7 |
+| The same for 20 s, with a profile | New | 10.7, 11.2 | 4.1, 4.7 | 9.5, 10.2 | 14, 43 | 14, 5.5 |
+| Real saves, 20,000 players, 60 s after 40 | Old | 17.7, 16.1, 15.6 | 5.3, 4.9, 4.7 | 12.7, 12.3, 11.9 | 63, 94, 77 | 74, 6.7, 4.2 |
+| dab43629 | New | **12.6, 12.1, 11.5** | 4.0, 3.9, 3.8 | 9.4, 9.5, 9.4 | 29, 38, 27 | 5.0, 2.1, 0.9 |
+| Real saves, 5 s | Old | 21.4, 17.3, 16.8 | 16.9, 4.9, 5.1 | 25.8, 13.2, 12.7 | 589, 27, 29 | 30, 5.3, 2.7 |
+| 5ef7bfd5, as are all below | New | **13.6, 11.3, 12.4** | 5.9, 4.3, 4.6 | 10.3, 9.5, 9.9 | 17, 14, 16 | 17, 1.5, 1.4 |
+| Two reads to a write | Old | 52.4, 52.8, 45.5 | 4.7, 4.6, 3.9 | 14.2, 14.4, 13.5 | 19, 19, 18 | The same runs |
+| | New | **47.0, 37.1, 44.3** | 5.4, 4.4, 5.3 | 10.4, 10.1, 10.4 | 17, 16, 17 | |
+| Reads alone, saturated | Old | 2.83, 2.78, 2.28 | 12, 12, 10 | | | |
+| | New | **1.78, 1.65, 1.72** | 8.4, 7.5, 7.6 | | | |
+| 1,000 connections | Old | 54.0, 53.1, 48.0 | 5.5, 4.7, 4.2 | 13.3, 13.1, 12.8 | 19, 18, 17 | |
+| | New | **42.0, 51.5, 37.9** | 4.5, 6.6, 4.1 | 8.6, 9.3, 8.5 | 13, 16, 12 | |
+| A lone write | Old | 3,275, 3,232, 3,148 | | 2.00, 1.97, 1.87 | 3.5, 3.5, 3.4 | |
+| | New | **2,440, 2,653, 3,141** | | 1.48, 1.52, 1.66 | 2.5, 2.7, 4.4 | |
+| The peak, 5 s | Yardstick | 1.93, 1.70, 2.44 | 3.9, 3.4, 5.7 | 13.3, 13.2, 13.7 | 18, 19, 20 | |
+
+**Worse than before:** the read p99 at the peak and at two reads to a write is about half a millisecond higher, and passed 5 ms in three runs of six. At the peak with small saves, the write p99 was worse in two runs of three, beside bare syncs of up to 56 ms against 42.
+With real saves the new build wrote *more*: 24.9 to 26.8 GB in the minute against 23.0 to 23.9, and 464 to 484 MB/s in the short runs against 316 to 326. See [writing-a-save-once](writing-a-save-once.md).
+
+Nothing here ran on separate machines, for thirty minutes, or beside Valkey, so [the table of where the time goes](where-time-goes.md) has not been made again.
+
+## What stands in the way
+
+This is one node's profile over both runs of 20 s, scaled to 10.9 µs. The yardstick's column is from [its own profile](limit.md#where-the-time-goes), whose rows match only roughly.
+
+| | Share | µs an operation | The yardstick |
+|---|--:|--:|--:|
+| Peers' frames: receiving, the chains' logic, and fetching their memory | 16% | 1.7 | 0.13, and 0.16 for all packets |
+| Sending to peers | 5% | 0.6 | |
+| Applying | 6% | 0.7 | 0.13 |
+| Parsing, fetching and answering reads | 16% | 1.8 | 0.60 |
+| Clients' packets | 13% | 1.4 | 0.68 |
+| Writes, from parsing through their lanes to running at the head | 14% | 1.5 | 0.09 |
+| Write-backs, flushes and compactions | 11% | 1.2 | 0.02 |
+| The log | 6% | 0.6 | 0.30 |
+| Go's scheduler, polling, ticks and the rest | 13% | 1.4 | 0.20 |
+
+System calls are 31% of it, and waiting on prefetches 7%. No other function has 3%.
+
+**The wrong guess** was that the yardstick's gains could be had one part at a time, inside the present structure. Each part gave 1.15 to 1.3 times on its own share. But the two largest gains depend on each other.
+A beat of 2 ms keeps the reads' p99 only if a turn and an exchange are short, and Picket's loop takes 0.7 to 1 core where the yardstick's whole node takes a quarter. So the beat stayed at 0.625 ms, with three times the packets and wake-ups.
+And the loop cannot get that short while each write is 23 separate events on cold memory, in five processes.
+
+What is left to try, in the order of what it could give (reasoned):
+
+1. **Replicate a node's round, and not a chain's entry.** A round brings each chain about one entry, so nothing is shared among entries. Writes cost about 55% of the CPU, for 4% of the operations.
+   One mark and one commit for each head and round would remove most of the first two rows. It needs a second level of positions, under the chains' views.
+2. **Run the head's TXNs from bytes,** as reads now are, with no call and no lane.
+3. **Then lengthen the beat,** which is one constant, and drop the locks.
+4. **Write back less often.** The tables take a tenth, for keys that are all in memory.
+
+Even all four would leave about 4.5 µs, or three times `e1856781`.
