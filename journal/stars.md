@@ -43,7 +43,7 @@ Three things were not in the design:
    all that it has not applied, which a proven member can always take. A head reports the *last* member that it cannot bring level, since the proven ones come first.
 2. **A committed write can rank below a gap.** View 3's head lacks a write and never opens, and view 4's head commits it. If all of view 4's disks are then old,
    C3 may go on from view 3's marker, which outranks the write. A true disk that returns would have dropped the write unseen. It now sets aside what comes before its marker.
-   A *damaged* log in that same case still judges by rank alone (D4). It takes two changes of head in a row, more old disks than promise 1 allows, and damage.
+   So does a damaged one (D4). A copy that has the write and not that marker [still drops it](#what-a-tester-found).
 3. **A star's mark is another kind of message than a line's.** Managers that are rolled back can issue one number twice for the same members. If the shapes differed,
    a line's tail would take one disk's mark for all. With two kinds, such a view only fails to open.
 
@@ -58,7 +58,7 @@ The design lists a mutant for "commit on five marks at another member". Only the
 ### The price
 
 A head sends each entry four times. With heads spread evenly, every node sends as much as before. But one chain that takes large writes alone, as the target of a move does,
-is now limited to a quarter of its head's link (reasoned, and not measured). That is why regions keep the line.
+is now limited to [a quarter of its head's link](#on-slow-links). That is why regions keep the line.
 
 The planner gives every new view the right shape. After an upgrade, it issues a view of the same members to 16 chains of a cell every quarter of a lease, so 400 take about six seconds.
 
@@ -102,7 +102,30 @@ Each chain with a write also gets eight ticks a second, which is a fixed cost of
 ## Stale seeds of mutants
 
 Any change to the protocol outdates every seed in `catching-seeds`. Seeds that are 256 apart play the same stories, so the search now tries those first.
-A refresh then took 10 minutes on about eight cores, and a run with good seeds 2.4. The three rarest mutants, of M11 and V7, still need over 1,000 such seeds each.
+A refresh then took 10 minutes on about eight cores, and a run with good seeds 2.4.
+The six rarest mutants needed 500 to 1,700 such seeds each. Their cases are now staged in `rare.go`, where each seed that plays a case catches its mutant. The next rarest need about 250.
+
+## What a tester found
+
+- **Held on real processes,** under checked counters: heads killed with entries that only later members had, and then the next head, a middle member or every node, within 0 to 1 s.
+  Proven members truncated 160 times, 8 of them under waiting reads. Part of that was amid splits, merges and 45 backups, whose cuts were checked, and part just after a roll from `e1856781`. `picket upgrade` under load gave no error.
+- **Held in the simulator:** 400 seeds in which a head steps aside while the next lacks its entries (A5), and 5,000 with up to three changes of head in a row, of which 43% truncate a proven member. One of those failed, as below.
+- **The model of damaged logs knew only lines.** It now feeds in both shapes, which makes 12,132 states of 8,879, and all pass.
+- **What is left of the second surprise.** An old snapshot has a write from when it was in flight, and another has the marker of a view that lacked it. A later view commits the write, and all of that view's disks are then gone or old.
+  The chain restarts from the marker, and the first snapshot truncates the write's last copy, with no file in `aside/`. An ordinary power cut during a failover leaves the same two logs, and must not need an operator.
+  The managers could tell the two apart if they had stored that a later view opened. That would take a new field in the gap, and would miss a copy that a snapshot replaces, so it was not built.
+
+### On slow links
+
+One chain took 1 MB values from eight clients for 14 s, and another took single bytes. Each node's outgoing link was capped. These are single runs, on cores that were shared.
+
+| Mbit/s | Large writes: line | Star | The other chain's median: line | Star |
+|--:|--:|--:|--:|--:|
+| 1,000 | 803 | 408 | 20 ms | 120 ms |
+| 200 | 206 | 79 | 70 ms | 910 ms |
+| 100 | 167 | 18, and [41 errors](bugs/star_head_fills_its_link.md) | 50 ms | 2 errors |
+
+The other chain suffers since it has that head as a member, whose marks wait behind the entries.
 
 ## Net lines
 
