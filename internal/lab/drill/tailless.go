@@ -56,10 +56,11 @@ func (o *outage) writeOnceNoticed() (expectRefusals func()) {
 	}
 }
 
-// leftInDoubt allows for a head that died along with the tail, and so could not answer INDOUBT.
+// leftInDoubt reports whether a head may have logged this very attempt at a write. Even a repeat is logged, if the first attempt
+// never reached the head, and only then does it end INDOUBT (W4). A head that died along with the tail could not answer at all.
 func (o *outage) leftInDoubt(op *history.Op) bool {
 	diedAsHead := o.wentToFailed(op) && o.cluster.Process(o.before.Chains[op.Chain].Members[0]).Addr == op.Node
-	return op.Outcome == history.InDoubt || op.Outcome == history.Unanswered && diedAsHead
+	return op.Kind == history.Write && op.Outcome == history.InDoubt || isNewWrite(op) && op.Outcome == history.Unanswered && diedAsHead
 }
 
 // expectOnlyDirtyKeysRefused excuses a chain only for a write that its head logged before it could
@@ -68,7 +69,7 @@ func (o *outage) leftInDoubt(op *history.Op) bool {
 func (o *outage) expectOnlyDirtyKeysRefused(served map[view.ChainID]bool) {
 	dirty := map[view.ChainID]bool{}
 	for op := range o.opsSince(0) {
-		if _, tailless := served[op.Chain]; tailless && op.Return >= o.planned && isNewWrite(op) && o.leftInDoubt(op) {
+		if _, tailless := served[op.Chain]; tailless && op.Return >= o.planned && o.leftInDoubt(op) {
 			dirty[op.Chain] = true
 			o.headsNotice().Case(o.inTime(o.since, op.Call.Sub(o.since), o.leases(noticeLeases)), "%v", op)
 		}
