@@ -56,7 +56,7 @@ And the loop cannot get that short while each write is 23 separate events on col
 
 What is left to try, in the order of what it could give (reasoned):
 
-1. **Replicate a node's round, and not a chain's entry.** A round brings each chain about one entry, so nothing is shared among entries. Writes cost about 55% of the CPU, for 4% of the operations.
+1. **Replicate a node's round, and not a chain's entry.** A round brings each chain about one entry, so nothing is shared among entries. Writes cost 58% of the CPU, for 4% of the operations.
    One mark and one commit for each head and round would remove most of the first two rows. It needs a second level of positions, under the chains' views.
 2. **Run the head's TXNs from bytes,** as reads now are, with no call and no lane.
 3. **Then lengthen the beat,** which is one constant, and drop the locks.
