@@ -61,10 +61,11 @@ With the filter, an ID after 50 million still costs less than one look did at th
 
 Six nodes took 327,000 IDs with a retention of 100 s, and 91,000 repeats. Every ten seconds a file was removed, cut short or spoilt, or its folder was removed,
 or a node or all were killed, or one was wiped, or a chain was split, or all were purged. No ID ran twice, every repeat got its first reply until it expired,
-and the replicas stayed equal. Each node had one file open at the end, and a last purge left no file and no erased reply. Two faults were found by reading:
+and the replicas stayed equal. Each node had one file open at the end, and a last purge left no file and no erased reply.
+Nor did any of 216,000 other IDs run twice, through merges and spoilt tables too. An engine with a day's 360 files had under 30 descriptors open. Two faults were found by reading:
 
 - **A live oldest epoch kept all later ones.** A chain that is down forgets nothing, and on a node with few chains it has over a quarter of an epoch.
-  Now each later epoch is asked for one live bundle, and goes if it has none.
+  Now each later epoch that some chain has forgotten is asked for one live bundle, and goes if it has none. To ask all 360 took 0.26 s each time, with 400 chains.
 - **A start that failed on a full disk left less room for the next,** since what its replay had written to a file stayed. Bundles now go into their rows while the disk has no room to spare.
 
 ## What is left

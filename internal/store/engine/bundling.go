@@ -83,6 +83,9 @@ func (b *Batch) strike(ids Span) {
 // forgetBundled is Forget for the bundles. The Batch still reads those that it has deleted, and must not write one of them again.
 // It will not, since strike never goes back to a bundle before the open one.
 func (b *Batch) forgetBundled(from, below []byte) {
+	if len(below) >= periodLen {
+		raise(&b.engine.ids.horizon, uint64(epochOf(below)))
+	}
 	b.deleteRows(bundlesFrom(b.chain, from), bundlesFrom(b.chain, below))
 	b.openBundle(below)
 	b.strike(Span{timedKeys.From, below})

@@ -100,6 +100,8 @@ type idFiles struct {
 	files vfs.FS
 	dir   string
 	bytes atomic.Int64 // of all, the retired ones too
+	// horizon is the highest epoch that any chain has come to in forgetting, since Open.
+	horizon atomic.Uint64
 	// readers counts the Readers and Snapshots that have been opened since files were last retired, and are still open.
 	readers atomic.Pointer[atomic.Int64]
 

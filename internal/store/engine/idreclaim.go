@@ -70,6 +70,9 @@ func (e *Engine) ReclaimIDs(ctx context.Context) {
 		maps.Copy(emptied, e.emptyEpoch(ctx, epochs[0], false))
 	}
 	for _, later := range epochs { // A chain that stands still may fill the oldest, for as long as it is down.
+		if uint64(later) >= e.ids.horizon.Load() {
+			break
+		}
 		if _, forgotten := e.liveBytes(ctx, later, 0); forgotten {
 			maps.Copy(emptied, e.emptyEpoch(ctx, later, false))
 		}
