@@ -22,13 +22,15 @@ const (
 )
 
 // limits are the least delays that are worth a change of view.
-type limits struct{ stall, pause, sync, turn time.Duration }
+// A sync that later ones have overtaken is allowed straggler more, which is as long as a silence (M2).
+type limits struct{ stall, straggler, pause, sync, turn time.Duration }
 
 // limitsFor follows a long lease, by which the operator says that the machines are unsteady.
 // Between regions a change of view takes two commits and a write, and a few milliseconds are lost in a write's lap.
 func limitsFor(t view.Timing) limits {
 	unit, change := max(t.Lease, time.Second)/1000, 2*t.Commit()+t.Write()
-	return limits{stall: 20*unit + change, pause: 100*unit + t.Trip, sync: 8*unit + t.Trip/2, turn: 15*unit + t.Trip/2}
+	return limits{stall: 20*unit + change, straggler: 500 * unit,
+		pause: 100*unit + t.Trip, sync: 8*unit + t.Trip/2, turn: 15*unit + t.Trip/2}
 }
 
 // yardstick returns what the slower peers take, but for the slowest quarter, which may be sick too.
@@ -95,11 +97,12 @@ func (w *Watch) watchStall(now Time) (next Time) {
 	}
 	w.stall = view.Lateness{}
 	peers, known := w.yardstick(now)
-	if holdsUp := w.disk.Backlog > 0 || now < w.trialUntil; !known || !holdsUp {
+	if holdsUp := w.disk.Backlog > 0 || now < w.trialUntil; !known || !holdsUp || w.disk.Waiting == 0 {
 		return now + w.limits.stall
 	}
-	if limit := max(w.limits.stall, overNoise*peers.Worst) + allowance(w.disk.Backlog); waited < limit {
-		return now + min(limit-waited, w.limits.stall)
+	limit := max(w.limits.stall, overNoise*peers.Worst) + allowance(w.disk.Backlog)
+	if left := w.untilOverdue(now, waited, limit); left > 0 {
+		return now + min(left, w.limits.stall)
 	}
 	if took, quick := w.peersSyncedWithin(now, waited/2); quick {
 		w.stall = view.Lateness{Cause: view.StalledDisk, Takes: waited, Peers: took}
@@ -111,6 +114,26 @@ func (w *Watch) watchStall(now Time) (next Time) {
 		w.ask(now, true)
 	}
 	return w.stallAsked + waited/3
+}
+
+// untilOverdue returns how much longer the sync may wait. Halfway to the limit it tries the disk with a second one.
+// If that gets through, the disk has not stalled: one thread or one request has, as they do for moments on any shared host.
+func (w *Watch) untilOverdue(now Time, waited, limit time.Duration) time.Duration {
+	switch {
+	case w.isOvertaken(now, w.disk):
+		return limit + w.limits.straggler - waited
+	case waited < limit/2:
+		return limit/2 - waited
+	case w.probedAt <= now-w.disk.Waiting:
+		w.probedAt = now
+		w.host.Probe()
+	}
+	return max(limit-waited, w.probedAt+limit/2-now)
+}
+
+// isOvertaken reports whether the last sync that ended began well after the one that is under way.
+func (w *Watch) isOvertaken(now Time, disk Disk) bool {
+	return disk.Waiting > 0 && disk.Ended-disk.Took > now-disk.Waiting+w.limits.stall/4
 }
 
 // peersSyncedWithin reports whether most peers have begun and ended a sync in the last span, and how long that took at most.

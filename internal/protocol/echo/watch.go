@@ -27,7 +27,7 @@ type Host interface {
 	Send(peer string, e Echo)
 	// Disk says what the disk is doing now.
 	Disk() Disk
-	// Probe begins a sync of something small, which Disk then shows as it would the log's.
+	// Probe begins a sync of something small, which Disk then shows as it would the log's. It does not wait for the log's to end.
 	Probe()
 	// CPU is the processor time that the process has used.
 	CPU() time.Duration
@@ -88,8 +88,8 @@ type Watch struct {
 	roundEnds             Time // 0 while it rests
 	round                 round
 	past                  history
-	// stallAsked is when the peers were last asked about a sync that is overdue.
-	stallAsked Time
+	// stallAsked is when the peers were last asked about a sync that is overdue, and probedAt when the disk was.
+	stallAsked, probedAt Time
 
 	stall, lasting view.Lateness
 }
@@ -195,7 +195,7 @@ func (w *Watch) measure(now Time, disk Disk) {
 		}
 		w.round.worst = max(w.round.worst, late)
 	}
-	if disk.Ended != w.disk.Ended {
+	if disk.Ended != w.disk.Ended && !w.isOvertaken(now, disk) { // A quick probe does not make a slow log quick.
 		w.round.noteSync(disk.Took, allowance(max(disk.Backlog, w.disk.Backlog)))
 	}
 	w.round.logged = w.round.logged || disk.Entries != w.disk.Entries

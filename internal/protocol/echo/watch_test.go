@@ -32,6 +32,7 @@ type node struct {
 	syncTakes     func() time.Duration
 	entryBytes    int64
 	idle, working bool
+	overtakes     bool // A probe passes the sync under way.
 	frozenUntil   Time
 	cpu           time.Duration
 	told          view.Cause
@@ -124,6 +125,8 @@ func (n *node) Disk() Disk {
 func (n *node) Probe() {
 	if n.began == 0 {
 		n.began, n.ends = n.now, n.now+n.syncTakes()
+	} else if n.overtakes {
+		n.disk.Took, n.disk.Ended = 0, n.now
 	}
 }
 
@@ -169,6 +172,25 @@ func TestAStallIsToldThoughTimersRunLate(t *testing.T) {
 		r.run(r.nodes[0].frozenUntil + ms - r.now)
 	}
 	r.expect(t, "n0:[stalled disk]")
+}
+
+// A host stops one core, or loses sight of one request, and the disk goes on working.
+func TestASyncThatAProbeOvertakesIsWaitedFor(t *testing.T) {
+	r := newRoom(8 * time.Second)
+	r.nodes[0].overtakes = true
+	r.nodes[0].stall(400 * ms)
+	r.run(time.Second)
+	r.expect(t, "")
+	r.nodes[0].stall(time.Second)
+	r.run(600 * ms)
+	r.expect(t, "n0:[stalled disk]")
+}
+
+func TestQuickProbesDoNotHideASlowLog(t *testing.T) {
+	r := newRoom(8 * time.Second)
+	r.nodes[0].overtakes, r.nodes[0].syncTakes = true, takes(60*ms)
+	r.run(3 * time.Second)
+	r.expect(t, "n0:[slow disk]")
 }
 
 func TestAStallThatIsSharedIsNobodys(t *testing.T) {
