@@ -116,26 +116,29 @@ func UnknownSubcommand(name string, sub []byte) error {
 // ErrUnknown matches Parse's error for a command that is not in the Table.
 var ErrUnknown = errors.New("unknown command")
 
-type unknownError string
+// unknownError is worded only on demand, since each PING, MULTI and EXEC gets one before its session takes it.
+type unknownError struct{ words [][]byte }
 
-func (e unknownError) Error() string { return string(e) }
+// unknown keeps the words, so the error is valid only for as long as they are.
+func unknown(words [][]byte) error { return &unknownError{words} }
 
-func (unknownError) Is(target error) bool { return target == ErrUnknown }
+func (*unknownError) Is(target error) bool { return target == ErrUnknown }
 
-// unknown quotes as much of the request as Redis does, unless it can say what Picket lacks.
-func unknown(args [][]byte) error {
+// Error quotes as much of the request as Redis does, unless it can say what Picket lacks.
+func (e *unknownError) Error() string {
 	const most = 128
-	if missing, found := absent[strings.ToLower(string(clip(args[0], most)))]; found {
-		return unknownError(fmt.Sprintf("ERR unknown command '%s': Picket has no %s", args[0], missing))
+	name := e.words[0]
+	if missing, found := absent[strings.ToLower(string(clip(name, most)))]; found {
+		return fmt.Sprintf("ERR unknown command '%s': Picket has no %s", name, missing)
 	}
 	var quoted []byte
-	for _, arg := range args[1:] {
+	for _, arg := range e.words[1:] {
 		if len(quoted) >= most {
 			break
 		}
 		quoted = fmt.Appendf(quoted, "'%s' ", clip(arg, most-len(quoted)))
 	}
-	return unknownError(fmt.Sprintf("ERR unknown command '%s', with args beginning with: %s", clip(args[0], most), quoted))
+	return fmt.Sprintf("ERR unknown command '%s', with args beginning with: %s", clip(name, most), quoted)
 }
 
 func clip(word []byte, most int) []byte { return word[:min(len(word), most)] }
