@@ -106,6 +106,16 @@ Fetches that memory served had pulled the average down at once. The same measure
 - `TestALeavingNodeSendsItsClientsElsewhere` gets `INDOUBT` when it is starved of CPU, with or without these changes. Beside a load average of 150 the builds
   before and after each passed three runs of three on four cores. On two cores they failed three and two of three.
 
+One run each, with the nodes on two cores of a machine whose load average was about 100, and their tables in memory. The old build was not run beside them.
+
+| | Goal | Measured | With a cache for everyone |
+|---|---|---|---|
+| Fetches for a login, with reads to any member | 1.5 | 1.0 | |
+| A login's CPU among a million players | Four times a warm one's | **Missed:** 207 µs against 19 | 56 µs against 16 |
+| Active players' late reads and writes, beside 4,000 logins a second | 5% | **Missed:** 63% and 62%, at 3,056 logins | 0.1% and none |
+
+Five nodes shared those two cores in the last row, and each may run one reader. So a third of the cores was no bound there.
+
 ## What is left
 
 - **A slow disk is tried again with real reads,** which then wait for it: about one second in four has some. A read of the node's own would spare them. A read that is already at the disk is not hedged.
