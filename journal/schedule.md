@@ -79,6 +79,8 @@ before the next beat. Picket's loop still takes 0.7 to 1 core at the peak. Its e
 - **A sync that misses its exchange is told at once,** since the other members' keys are dirty already.
 - **A connection that only reads was known to be shared by its dirty reads,** which made it overlap its replies. With fewer of those, batches that vary in size count too.
 - **A trial without the beat** now comes every third second, and two must fail in a row, since the burst after a stall looks like one that has.
+  Both hold only while the load stays within a twentieth of that at which the beat last passed. Otherwise callers who took over from players kept its beat for 4 s.
+- **A round is twice `--round`,** which thus still gives the rate of syncs that it gave before.
 - **A lone writer is spared the trials of rounds.** With three hops it passes 1,000 writes a second on a quick disk, and would have lost a tenth of each second.
 
 ## What stands in the way
