@@ -49,12 +49,19 @@ func crashAndRestart(r *run, title string, victims group, atOnce bool) (slowest 
 	}
 	r.awaitWrites(history.Now())
 	r.sleep(1.5) // for every write that the crash held up to end
+	var slowestElsewhere time.Duration // A write that is sent to a starting node waits until that has opened its store.
 	for op := range r.opsSince(began) {
-		if isNewWrite(op) {
-			slowest = max(slowest, op.Return.Sub(op.Call))
+		if !isNewWrite(op) {
+			continue
+		}
+		took := op.Return.Sub(op.Call)
+		slowest = max(slowest, took)
+		if !slices.ContainsFunc(victims, func(p *cluster.Process) bool { return p.Addr == op.Node }) {
+			slowestElsewhere = max(slowestElsewhere, took)
 		}
 	}
-	r.figure("The slowest write after a crash of "+title, "%v", slowest.Round(time.Millisecond))
+	r.figure("The slowest write after a crash of "+title, "%v, and %v of those sent to other nodes",
+		slowest.Round(time.Millisecond), slowestElsewhere.Round(time.Millisecond))
 	heard = exitsHeard(others) - heard
 	r.claim(history.Recovers, "a crashed node's mates get proof of its exit").Case(heard >= len(victims), "%d proofs came for %v", heard, victims)
 	if !atOnce {
