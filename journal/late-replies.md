@@ -32,6 +32,9 @@ The host was busiest in the first run, so trust only the large differences: the 
 The writes' row shows little, since four callers share the links and mend each other's losses. Its 218 ms were four writes, when a link had one nudge under way at most.
 A request now nudges twice, and a link may have eight. That has not been timed.
 
+A second read begins and ends within its caller's call, so it keeps that caller's order. A second person checked that on real processes, under the race detector: amid pauses and crashes,
+and with a client closed every 130 ms, no read fell behind an earlier read or an acknowledged write.
+
 ## No read fails for a death
 
 **The problem.** When one of 21 machines was destroyed, 2,787 reads failed. A key that was being written as its tail died cannot be read until the next view opens, since that tail may have served

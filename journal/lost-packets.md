@@ -43,6 +43,17 @@ With the clients' packets lost too, the slowest write took 260 ms and 0.42% were
 
 The Go client's figures are in [late-replies.md](late-replies.md). In calm, servers with the short timeout sent 0 packets of 72,015 again, against 4 of 73,384 without it.
 
+A second person tried a quiet cluster: five nodes, 80 writes a second at most, and 2% of all packets between nodes lost for 10 s.
+
+| One run each | e1856781 | Nudges alone | The short timeout |
+|---|--:|--:|--:|
+| Writes over 150 ms, sent to their heads | 15 of 687 | 8 of 747 | 0 of 764 |
+| ... sent to any node | 23 of 607 | 23 of 655 | 0 of 698 |
+| Packets that M6 counts as lost, in the first row | 1.66% | 1.55% | 1.66% |
+
+So nudges mend about half of the long waits at best. The short timeout neither hides losses from M6 nor invents any: with none, also amid a roll, every packet that was sent again was reported as a duplicate.
+`TestRealPacketLoss` had failed once on an overloaded host, by releasing the lossy node early. It passed four times since, three of them at a load of 200. The likely cause is older (reasoned): M6 ignores the losses of peers that are themselves in trouble.
+
 ## What stands in the way
 
 - A stock client's lost request waits 200 ms, since that is its own socket.

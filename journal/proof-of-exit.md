@@ -75,6 +75,24 @@ The slowest write took 105, 129, 139 and 174 ms in four runs, and no read failed
 | The views are stored | 49 |
 | The slowest write is answered | 105 |
 
+## A second person's trial
+
+On real processes of a busy host, with every read and write checked. Nothing was lost or stale, and no watcher was left behind.
+
+| Tried | Result |
+|---|---|
+| SIGKILL, SIGSEGV, SIGABRT, SIGQUIT; a stopped node that is then killed; 14 crashes in a row | Proven, and no write over 180 ms. A process that dies before its first view has no watcher, and needs none |
+| A node that is stopped for two leases | No proof |
+| The watcher is killed, and replaced; or is stopped, and woken once the next process is a member | The new one proves the crash. The late proof removes nobody |
+| PID 1 of a namespace, with each signal | The node's own exit code, or 137. Killing PID 1 costs a lease |
+| A crash with no manager majority; of all nodes; of three of five | Reads go on in the first. The last waits for its witnesses (M11), with proofs or without |
+| A roll from e1856781 | A lease while some mate is old. Under 100 ms once all nodes are new, even under old managers |
+| 21 faults in 46 s at 15,000 operations a second: crashes amid pauses, leavings, elections and lost packets | The ledger was right, and no request of the Go client failed |
+
+**A node that starts again at once holds up only the requests that are sent to it.** It listens before it has opened its store. In the drill those writes took up to 693 ms, and all others 225.
+
+No test failed if the bell alone counted as proof, or a closed pipe alone. Each now has one. The OOM killer and a real core dump were only reasoned: the first is a SIGKILL, and threads begin to exit only after the second.
+
 ## What stands in the way
 
 - **The rest is the view change:** two reports, two commits of Raft, the marker and W5.
@@ -82,6 +100,7 @@ The slowest write took 105, 129, 139 and 174 ms in four runs, and no read failed
   300 ms in the Go client, 400 in a node that forwards. A third process that shares the memory would put the freeing off. It needs assembly, and `ps` would show the node twice.
 - **What kills the watcher too costs a lease:** `docker kill`, a cgroup that is killed whole, a process group.
 - **A crash earns no strike,** since the member is gone before its mates' complaints count. A node that keeps crashing costs one quick failover each time.
-- systemd and Docker were not run. Tests cover the signals that systemd sends, and a first process in a PID namespace.
+- systemd and Docker were not run. The unit passes `systemd-analyze verify`, and its filter allows the calls that set the watcher up.
+  Tests cover the signals that systemd sends, and a first process in a PID namespace.
 
 It took about 720 lines, and 550 of tests, story and drill.
