@@ -27,7 +27,7 @@ type Host interface {
 	Send(peer string, e Echo)
 	// Disk says what the disk is doing now.
 	Disk() Disk
-	// Probe begins a sync of something small, which Disk then shows as it would the log's.
+	// Probe begins a sync of something small, which Disk then shows as it would the log's. It does not wait for the log's to end.
 	Probe()
 	// CPU is the processor time that the process has used.
 	CPU() time.Duration
@@ -60,12 +60,20 @@ type peer struct {
 	lateAt    Time // when it last said that it was late, or answered late
 }
 
+// delay is when a peer was last late.
+type delay struct {
+	name string
+	at   Time
+}
+
 // Watch is one node's judgment of itself. It is not safe for concurrent use.
 type Watch struct {
 	host     Host
 	limits   limits
 	peers    []peer
 	learning bool
+	// culprit is the peer that had been late most recently as the peers last changed. It may be one no longer.
+	culprit delay
 
 	// These are from the last Look.
 	lookedAt, due Time
@@ -80,8 +88,8 @@ type Watch struct {
 	roundEnds             Time // 0 while it rests
 	round                 round
 	past                  history
-	// stallAsked is when the peers were last asked about a sync that is overdue.
-	stallAsked Time
+	// stallAsked is when the peers were last asked about a sync that is overdue, and probedAt when the disk was.
+	stallAsked, probedAt Time
 
 	stall, lasting view.Lateness
 }
@@ -93,6 +101,7 @@ func New(host Host) *Watch {
 
 // Meet names the node's present peers, and says whether it is a learner of any chain.
 func (w *Watch) Meet(peers []Peer, timing view.Timing, learning bool) {
+	w.culprit = w.latest(w.lookedAt)
 	next := make([]peer, len(peers))
 	for i, p := range peers {
 		if known := w.peer(p.Name); known != nil {
@@ -121,18 +130,26 @@ func (w *Watch) Lateness() view.Lateness {
 func (w *Watch) isLate() bool { return w.Lateness().Cause != "" }
 
 // LatePeer returns the peer that has most recently been late, if one has been at any time from since on.
-func (w *Watch) LatePeer(now, since Time) (name string) {
+func (w *Watch) LatePeer(now, since Time) string {
+	if late := w.latest(now); late.at >= since {
+		return late.name
+	}
+	return ""
+}
+
+func (w *Watch) latest(now Time) delay {
+	late := w.culprit
 	for i := range w.peers {
 		p := &w.peers[i]
 		at := p.lateAt
 		if p.owedSince != 0 && w.isOverdue(p, now-p.owedSince) {
 			at = now
 		}
-		if at != 0 && at >= since {
-			name, since = p.Name, at
+		if at != 0 && at >= late.at {
+			late = delay{p.Name, at}
 		}
 	}
-	return name
+	return late
 }
 
 // isOverdue reports whether an answer that takes so long is far later than the quickest of the same round.
@@ -178,7 +195,7 @@ func (w *Watch) measure(now Time, disk Disk) {
 		}
 		w.round.worst = max(w.round.worst, late)
 	}
-	if disk.Ended != w.disk.Ended {
+	if disk.Ended != w.disk.Ended && !w.isOvertaken(now, disk) { // A quick probe does not make a slow log quick.
 		w.round.noteSync(disk.Took, allowance(max(disk.Backlog, w.disk.Backlog)))
 	}
 	w.round.logged = w.round.logged || disk.Entries != w.disk.Entries
