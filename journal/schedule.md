@@ -83,6 +83,23 @@ before the next beat. Picket's loop still takes 0.7 to 1 core at the peak. Its e
 - **A round is twice `--round`,** which thus still gives the rate of syncs that it gave before.
 - **A lone writer is spared the trials of rounds.** With three hops it passes 1,000 writes a second on a quick disk, and would have lost a tenth of each second.
 
+## A second reading, and faults (measured)
+
+**One sync could go untold.** A late log can fit a sync between an exchange and the next sync's beat. If the rounds ended on that beat, its writes waited for another sync, which may be
+the seal's, a second later. The last round now ends with an exchange. Reading found it, and `TestASyncInTheLastRoundIsTold` shows it.
+
+These ran on real processes that shared four cores, with their data in memory. Every ledger was correct.
+
+| Tried | Found |
+|---|---|
+| The schedule's clock stepped by 1 ms to 100 years, both ways, on some nodes or all; then two nodes stopped under load | The slowest write took 74 ms, on nodes of two threads. The drills' skew does not reach the schedule, so this took a patched build |
+| A roll from e1856781 with unequal `--round`, then the upgrade, a pause of 0.4 s and a kill | The slowest write took 453 ms |
+| Slow scripts, and a flood of reads, on a node of one thread | Another chain's writes had a p99 of 101 and 24 ms, against 92 and 26 for e1856781 |
+| Lines against e1856781, at the peak's mix | 12 and 21% more work for the CPU, but a read's median of 5.9 ms against 3.2 and 5.1, on crowded cores |
+| The same, with two to five reads to a write | **3 to 10% less work for the CPU,** and the median write 14 to 43% shorter. 64 callers who wait got 28 and 43% more done |
+| A line's links held back all through the round | No gain. Most likely the commits, which never wait, carry the rest along |
+| Three regions; and syncs of over 4 ms | The same CPU as e1856781, and shorter writes |
+
 ## What stands in the way
 
 - **The loop's work.** Once it is under half a core at the peak, try `LongestBeat` at 1.25 and 1.67 ms again. That is one constant.
