@@ -44,6 +44,7 @@ A save is tried in the page cache with `RWF_NOWAIT`, on the event loop, and behi
 Go cannot take the thread's processor away meanwhile, so its next collection stops the whole node. The call may also write the file's time of access, through the file system's journal.
 
 Now `cachestat` says first whether the pages are there, and the files are opened without access times. That is one more system call for each save that is read.
+**It costs more on a miss:** pipelined saves of 10 KB from the disk take 143 µs of CPU each, where they took 60, and come half as fast. A thread that starts the fetches for the disk readers should win that back.
 Before Linux 6.5 the read goes through the scheduler, so a stall holds that worker of the loop, but neither leases nor reports.
 
 **The call would have killed every node that runs under our own unit.** `SystemCallFilter=@system-service` lacks it (systemd 252), and answers with SIGSYS, which cannot be caught.

@@ -66,12 +66,34 @@ Other reads, 400 at a time on 1,000 keys, as times the reads for each CPU second
 - **The index did nothing for the main job's reads.** I expected a tenth. `HGET` is a fifth of them, and what it saves, `HGETALL` pays in checks of several parts.
   It stays for large keys, and for applying, which it lets touch one part.
 - **With the gathering gone, reads that are no rows got slower:** `EXISTS` 0.75, `TTL` 0.82. They were parsed twice, and each read the clock.
-  Now any short read of one key runs in the batch, on one shared `Request`. A random pick cannot: if it were declined, it would draw afresh, and long members would come up too seldom.
+  Now any short read of one key runs in the batch, on one shared `Request`.
+  Random picks were left out at first, and fell to 0.75: one that was declined would draw afresh, and long members would come up too seldom. Now a read's seed goes by its number on its connection.
 - **A record of 14 KB nearly always straddles two of the cache's pages,** and was copied whole for one field. Copying only the parts that are read took `HGET` from 3.2 times to 6.
 - **A large value that was not in the page cache was tried twice** (0.76 to 0.90 on tmpfs, where every try fails). The batch now passes on what it has found. That was not timed again.
 - **Finding all of a batch's replicas in one short loop, with the first tighter listing, gained nothing** that a pair could show (4.63 against 4.64).
 - **"Hash each key once" was not built** (reasoned). The slot's CRC and the two hashes in a kv key are part of the disk format, and players choose keys, so the cache's own hash must stay seeded.
   The dirty set's is taken only while the chain has a dirty key. The lease is checked for each read, against one reading of the clock, which costs less than grouping reads by chain.
+
+## A second look, by someone else
+
+**It found no wrong answer in this path.** Four real nodes with caches of 2 to 4 MiB, so that items straddle pages, met kills, pauses, cuts, splits, merges, purges, and a roll from `e1856781` and back.
+
+- 700,000 pipelined requests got the same bytes as from the commit before this work. They had writes, logins, tenants, `HELLO`, `RESET`, `MULTI` and blocking reads among them, and came in pieces of any size. So did 300 mangled pipelines.
+- In 800,000 reads of tags that each write sets whole, none was torn or went back in time, and none showed a key after its deadline. With [the export's mend](bugs/export_shows_two_instants.md) taken out, 9 of 1,834 exports were torn; with it, none of 11,000.
+- The tests of parts and of listings pass on an emulated arm64, and the cache's with the runtime's other hash. Go's source promises to keep `memhash`. No Go after 1.26 was at hand.
+- **Five hand mutations had nothing to fail:** the lease's clock read before the read, a slot that has moved, a removed user, and both halves of a link's fence (P3). Each now has a test.
+
+Timed again as times the reads for each CPU second, the median of nine pairs on shared cores:
+
+| Read | As found | Now | Why |
+|---|--:|--:|---|
+| `PING` | 0.91 | 1.57 | The error for an unknown command, which every session command made and dropped, is now worded on demand |
+| `SRANDMEMBER`, `HRANDFIELD` | 0.80, 0.75 | 0.96, 1.00 | The seed, above |
+| `STRLEN` of 10 KB | **0.82** | | It is declined, and then reads the value. Taking the length from its reference gave 9.4, and was left out: the drills read long values through `STRLEN` |
+| `HGETALL` of 30 fields of 100 bytes; of 600 | 1.06; 0.96 | | |
+| `MGET` of two keys | **0.81 to 0.95** | | It pays for its place in the batch, and then takes the general path |
+| A read that gets `WRONGTYPE` | **0.67** | | It is run twice |
+| `GET` of 10 KB from the disk, 400 at a time | **0.41** | | The loop [no longer starts the fetch](never-lengthen-a-stall.md), so each read puts a disk reader to sleep. Without `cachestat` it is 1.25 |
 
 ## What stands in the way
 
