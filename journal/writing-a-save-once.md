@@ -72,8 +72,31 @@ So sharing stopped at random, most often just as a sweep offered its files. A te
 
 The test of purging, with a power cut added, found that a purge did not sync the removal of its old tables and blob files. It does now.
 
+**With the default feed, nearly all of the gain was lost.** The run above had a feed of a quarter of the log. One as large as the log lets go of a file a few segments after the sweep does,
+and the log deleted each free file that still had another name, and then wrote zeros. Those now wait. This is the peak at a quarter of every size and rate, in MB/s at the device, from 100 to 170 s, one run each:
+
+| Saves, beside a log and a feed of 256 MiB | Not shared | Free files deleted | Free files wait |
+|---|--:|--:|--:|
+| 230 MB | 20.9 | 20.1 | 16.4 |
+| 690 MB | 22.5 | | 16.3 |
+
+`/proc/PID/io` even showed 35, since a small frame made a whole large folio of the reused file dirty. The file's cached pages are now dropped first, and the two counters agree.
+
+**Where links work but are not counted,** nothing was shared, yet files were reused, and the feed's values written over. No file is reused now until a segment has been adopted.
+
+## What a second reader tried
+
+Three nodes on loop devices shared their segments under checked saves of 100 KB. They met power cuts of one and of all (ext4 shut down without its journal), kills, a pause, a partition, a split, a backup,
+`cp -r` and `cp -al` of a folder, a full disk, rot in shared files while running and while stopped, and a rebuild of the managers. Nothing was lost or wrong, and only the rot was reported as damage.
+After a purge and a power cut, an erased player was only in the feed's files, until those expired.
+
+Of 27 faults made by hand, 13 passed the tests of sharing, among them a missing sync of either folder. Twelve now fail one. The last is a check of sizes in `Locate` that the contract of `Apply` makes needless.
+
 ## What stands in the way
 
+- **A flood leaves a debt.** Its shared segments cannot be recycled, and no sweep has freed files yet, so for one lap of the log each is replaced with zeros. After the benchmark's loading that is
+  about 30 s at up to a half more bytes than without sharing. A short run measures just that.
+- **A feed that is many times the log** keeps its links too long for any file to be reused. Segments then cost their zeros, which is about a tenth more than without sharing (reasoned).
 - **Moves are 0.53.** Moved values now have files to themselves, which [gains nothing](fewer-bytes.md#sweeps-are-not-the-lever) when every player is active. With no moves the figure would be 1.55.
   Less garbage means more moves, so the two aims pull apart: files of 1.4 times their live bytes would about double them (reasoned). Only punching holes escapes that.
 - Files of moved values are still made new, and a third of the emptied files are deleted.

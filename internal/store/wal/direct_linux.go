@@ -13,9 +13,11 @@ func bypassPageCache(f vfs.File) {
 	}
 }
 
-// usePageCache undoes bypassPageCache.
+// usePageCache undoes bypassPageCache. It drops what is cached of the file's last use, since
+// that may be in pieces of megabytes, which each small frame would make dirty as a whole.
 func usePageCache(f vfs.File) {
 	if fd := f.Fd(); fd != vfs.InvalidFd {
 		unix.FcntlInt(fd, unix.F_SETFL, 0)
+		unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED)
 	}
 }

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -102,14 +103,17 @@ func (free *freeFiles) take() (f oldFile, found bool) {
 	return f, true
 }
 
-// takeFree returns a free file that may be written over, or none. It removes those that it passes over.
+// takeFree returns the oldest free file that may be written over, or none. The others wait for their other names to go.
 func (w *writer) takeFree() (oldFile, error) {
-	o := w.log.opts
-	for f, found := w.free.take(); found; f, found = w.free.take() {
-		if ok, err := o.mayWriteOver(f); ok || err != nil {
+	o, free := w.log.opts, &w.free
+	free.mu.Lock()
+	defer free.mu.Unlock()
+	for i, f := range free.files {
+		_, missing := o.FS.Stat(f.path) // One that something else has removed must not keep its place. startSegment makes it anew.
+		if ok, err := o.mayWriteOver(f); ok || err != nil || errors.Is(missing, fs.ErrNotExist) {
+			free.files = slices.Delete(free.files, i, i+1)
+			free.bytes.Add(-int64(f.size))
 			return f, err
-		} else if err := disk.Remove(o.FS, f.path); err != nil {
-			return oldFile{}, err
 		}
 	}
 	return oldFile{}, nil
