@@ -90,6 +90,23 @@ which the simulator checks, so neither was built.
 **In an outage,** the chains that are short by choice refuse writes until the majority is back, even if the disk recovers. With one node of nine aside, all 64 chains served reads and 28 took writes.
 All took writes 2.6 s after the managers' start. One stall exposes a cell to that for its own length, and for 1 to 1.3 s more.
 
+## A second person's trial
+
+**What held.** Pipelines of appends, reads and writes with no effects, `WATCH` loops, transfers, and reads at every node ran for six minutes in all on real processes, while disks stalled and the
+stalled node or a mate was killed, stopped, paused or cut off, or the managers' majority went. Nothing was lost, doubled, reordered or stale. In the 7 steps aside of the calmest run, no plain write failed.
+So did 720 seeds of the simulator's story. Floods of reads and scripts at one node of one thread made no claim.
+
+**Two things were mended.**
+
+- *A node that was aside from only some chains stayed in the others for good.* In three regions most nodes are their region's last in some chains. Being quarantined, such a node was no longer
+  judged by its peers, and those chains could be neither moved nor drained. It now leaves them after 15 s, as under M6. With three replicas, no node steps aside.
+- *Sound nodes claimed stalls.* In a whole run of CI, 10 did in the tests and 5 in the drills' first 20 minutes of cluster time, the latter after 29 to 60 ms. None became a view, but only
+  because the notice took longer. That host stops single cores for 50 to 125 ms, and several drills fail on any view. So a node now probes its own disk halfway to the limit.
+  If the probe gets through, only one thread or request is stuck, and the sync has 500 ms more. That is the price: one sync held for 0.4 s now holds writes for 405 ms, and not 86.
+  A stall of the whole disk cost 101 ms, against 87 (one run each). A higher limit would have slowed every true stall instead. That the probe removes the claims in CI is reasoned, and was not yet seen.
+
+A link that lags by about the limit (30 ms, beside peers of 4) takes its node out and back, until the doubling terms end that.
+
 ## What is left
 
 - **A node that is starved of CPU is not caught.** Echoes use the link for leases and not the event loop, a timer is excused while the process is at work, and 11 rounds of 12 must be late.
