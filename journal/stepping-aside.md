@@ -100,7 +100,7 @@ So did 720 seeds of the simulator's story. Floods of reads and scripts at one no
 
 - *A node that was aside from only some chains stayed in the others for good.* In three regions most nodes are their region's last in some chains. Being quarantined, such a node was no longer
   judged by its peers, and those chains could be neither moved nor drained. It now leaves them after 15 s, as under M6. With three replicas, no node steps aside.
-- *Sound nodes claimed stalls.* In a whole run of CI, 10 did in the tests and 5 in the drills' first 20 minutes of cluster time, the latter after 29 to 60 ms. None became a view, but only
+- *Sound nodes claimed stalls.* In a whole run of CI, 10 did in the tests and 5 in the drills, the latter after 29 to 60 ms. None became a view, but only
   because the notice took longer. That host stops single cores for 50 to 125 ms, and several drills fail on any view. So a node now probes its own disk halfway to the limit.
   If the probe gets through, only one thread or request is stuck, and the sync has 500 ms more. That is the price: one sync held for 0.4 s now holds writes for 405 ms, and not 86.
   A stall of the whole disk cost 101 ms, against 87 (one run each). A higher limit would have slowed every true stall instead. That the probe removes the claims in CI is reasoned, and was not yet seen.
