@@ -9,6 +9,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/command"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
+	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/pipeline"
 	"github.com/tallow-arcade/picket/internal/server/resp"
 	"github.com/tallow-arcade/picket/internal/server/wake"
@@ -63,6 +64,8 @@ func (c *conn) block(request pipeline.Request) error {
 	wait, err := request.Wait()
 	if err != nil {
 		return err
+	} else if c.server.node.Chains() == 0 { // Nobody could be asked for hints.
+		return backend.ErrNoMap
 	}
 	waiter, err := c.server.Wakes.Add(request.Slot(), request.Keys(), c.task.Wake)
 	if err != nil {

@@ -75,7 +75,7 @@ func TestANodeWithNoMap(t *testing.T) {
 		client := c.connect("a").send("PING", "GET b", "DBSIZE", "PICKET VIEW b", "CLUSTER SLOTS", "INFO", "CLUSTER INFO").
 			want("+PONG", "-UNAVAILABLE...", "-UNAVAILABLE...", "-UNAVAILABLE...", "-CLUSTERDOWN...", "$...")
 		wantText(t, client.reply(), "cluster_state:fail")
-		for _, request := range []string{"SET b 1", "SCAN 0", "KEYS *", "RANDOMKEY", "PICKET SCAN 0", "PICKET CHAINS", "PICKET FEED 0 0"} {
+		for _, request := range []string{"SET b 1", "SCAN 0", "KEYS *", "RANDOMKEY", "PICKET SCAN 0", "PICKET CHAINS", "PICKET FEED 0 0", "XREAD BLOCK 10 STREAMS b $"} {
 			client.send(request).want("-" + backend.ErrNoMap.Error())
 		}
 		client.send("PICKET NOWAIT", "GET b", "SET b 1").want("+OK", "-WOULDWAIT...", "-UNAVAILABLE...")
