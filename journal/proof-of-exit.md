@@ -82,6 +82,7 @@ On real processes of a busy host, with every read and write checked. Nothing was
 | Tried | Result |
 |---|---|
 | SIGKILL, SIGSEGV, SIGABRT, SIGQUIT; a stopped node that is then killed; 14 crashes in a row | Proven, and no write over 180 ms. A process that dies before its first view has no watcher, and needs none |
+| A core dump of 530 MB | The proof came once the file was whole |
 | A node that is stopped for two leases | No proof |
 | The watcher is killed, and replaced; or is stopped, and woken once the next process is a member | The new one proves the crash. The late proof removes nobody |
 | PID 1 of a namespace, with each signal | The node's own exit code, or 137. Killing PID 1 costs a lease |
@@ -91,7 +92,8 @@ On real processes of a busy host, with every read and write checked. Nothing was
 
 **A node that starts again at once holds up only the requests that are sent to it.** It listens before it has opened its store. In the drill those writes took up to 693 ms, and all others 225.
 
-No test failed if the bell alone counted as proof, or a closed pipe alone. Each now has one. The OOM killer and a real core dump were only reasoned: the first is a SIGKILL, and threads begin to exit only after the second.
+No test failed if the bell alone counted as proof, or a closed pipe alone. Each now has one. The OOM killer was not tried: it sends SIGKILL.
+The slow log could name nobody for a write that had waited out a lease, since the node forgot a peer once that was removed. With that mended, 51 entries of 51 named it.
 
 ## What stands in the way
 

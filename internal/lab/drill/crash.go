@@ -48,8 +48,10 @@ func crashAndRestart(r *run, title string, victims group, atOnce bool) (slowest 
 		r.start(victims...)
 	}
 	r.awaitWrites(history.Now())
-	r.sleep(1.5)                       // for every write that the crash held up to end
-	var slowestElsewhere time.Duration // A write that is sent to a starting node waits until that has opened its store.
+	r.sleep(1.5) // for every write that the crash held up to end
+
+	// A write that is sent to a starting node waits until that has opened its store.
+	var slowestElsewhere time.Duration
 	for op := range r.opsSince(began) {
 		if !isNewWrite(op) {
 			continue
