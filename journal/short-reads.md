@@ -78,8 +78,8 @@ Other reads, 400 at a time on 1,000 keys, as times the reads for each CPU second
 
 **It found no wrong answer in this path.** Four real nodes with caches of 2 to 4 MiB, so that items straddle pages, met kills, pauses, cuts, splits, merges, purges, and a roll from `e1856781` and back.
 
-- 700,000 pipelined requests got the same bytes as from the commit before this work. They had writes, logins, tenants, `HELLO`, `RESET`, `MULTI` and blocking reads among them, and came in pieces of any size. So did 300 mangled pipelines.
-- In 800,000 reads of tags that each write sets whole, none was torn or went back in time, and none showed a key after its deadline. With [the export's mend](bugs/export_shows_two_instants.md) taken out, 9 of 1,834 exports were torn; with it, none of 11,000.
+- A million pipelined requests got the same bytes as from the commit before this work. They had writes, logins, tenants, `HELLO`, `RESET`, `MULTI` and blocking reads among them, and came in pieces of any size. So did 15,000 mangled pipelines.
+- In over a million reads of tags that each write sets whole, none was torn or went back in time, and none showed a key after its deadline. With [the export's mend](bugs/export_shows_two_instants.md) taken out, 9 of 1,834 exports were torn; with it, none of 19,000.
 - The tests of parts and of listings pass on an emulated arm64, and the cache's with the runtime's other hash. Go's source promises to keep `memhash`. No Go after 1.26 was at hand.
 - **Five hand mutations had nothing to fail:** the lease's clock read before the read, a slot that has moved, a removed user, and both halves of a link's fence (P3). Each now has a test.
 
