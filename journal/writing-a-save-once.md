@@ -59,9 +59,11 @@ and the first two rows are that device's counters. The others are the sizes of n
 An earlier pair, in which no compaction fell, wrote 74.8 and 63.1 MB/s, for 24,000 and 26,000 writes a second, and discarded 139 and 46. That build still had the fault below.
 The device counts two to three times the discards that the deleted files explain, and I did not find out why. The cores were shared, so the last row is a hint.
 
-**Latency was not measured.** Four runs on the real disk were spoilt by a host with a load average of 180. A shared segment is written through the page cache, since its values are about to be read.
+**It costs about a millisecond.** Two nodes ran side by side on the real disk of a busy host, on two cores each, at a quarter of the peak's sizes and rate. From 60 to 120 s the median second's
+write p99 was 12.7 ms with sharing, and 11.3 without, in one run. A shared segment is written through the page cache, since its values are about to be read.
 In 200 bare writes of 160 KiB with their syncs, in turn, that took a median of 0.34 ms and 99 µs of CPU, against 0.30 and 53 with direct I/O.
 The flood of 100 KB saves on five nodes ran on three cores, which it saturates: writes waited 8.7 s, against 9.2 before.
+On four cores they waited 5.8 s, and 9.0 without sharing, though that run was offered a third more. The aim of 1 s has not been shown.
 
 Three nodes took saves of 100 KB while they shared their segments. One was killed, then all, and then they were purged. The ledger was correct, the replicas were equal, and none found damage.
 
