@@ -28,7 +28,8 @@ The two builds took turns on a virtual machine of 32 cores that ran nothing else
 | The peak, 5 s | Yardstick | 1.93, 1.70, 2.44 | 3.9, 3.4, 5.7 | 13.3, 13.2, 13.7 | 18, 19, 20 | |
 
 **Worse than before:** the read p99 at the peak and at two reads to a write is about half a millisecond higher, and passed 5 ms in three runs of six. At the peak with small saves, the write p99 was worse in two runs of three, beside bare syncs of up to 56 ms against 42.
-With real saves the new build wrote *more*: 24.9 to 26.8 GB in the minute against 23.0 to 23.9, and 464 to 484 MB/s in the short runs against 316 to 326. See [writing-a-save-once](writing-a-save-once.md).
+With real saves the new build wrote *more*: 24.9 to 26.8 GB in the minute against 23.0 to 23.9, and 464 to 484 MB/s in the short runs against 316 to 326.
+The short runs pay for their loading, and the long ones came before a2f4880a, until which hardly a file was reused ([writing-a-save-once](writing-a-save-once.md)).
 
 Nothing here ran on separate machines, for thirty minutes, or beside Valkey, so [the table of where the time goes](where-time-goes.md) has not been made again.
 
