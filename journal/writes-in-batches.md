@@ -79,3 +79,13 @@ Two more pairs gave 4,880 and **6,600**, and then, with both under a profiler, 8
 - **A record that outgrows its class of size is moved and indexed anew.** That is a tenth of applying for purchases, and a quarter for transfers, whose outbox changes size with every entry.
 - **A transfer is still three entries and a goroutine,** at about five times a purchase.
 - **The collector** was 2% of all CPU in `bench/writes`, and allocation 4%. Each member still allocates each entry, which the feed keeps until its block is written.
+
+## What a second reader found
+
+- **[Scripts wrote to wrong keys](bugs/scripts_took_the_last_scripts_tag.md),** since the remembered tag pointed into a buffer that is used again. That is mended.
+- **The head's reader held.** `TestConcurrentUse` now reads an `Underlay` under an overlay, while entries are applied, written back, swept and replaced. It passed 360 runs. On the way that test met [an old bug](bugs/store_empty_page_outlived_install.md).
+- **The same random pipelines went to `e1856781` and to this code,** with TXNs of up to nine steps that roll back, scripts, `MULTI`, tags that share a slot, and entries of 9,000 fields.
+  All 190,000 replies were equal, a third of them amid a roll and its upgrade, with a cache that evicted. A mend of damage beside writes was not tried.
+- **Of twelve breaks by hand, three were missed** by the tests that were run on them. One has a test of its own, and one, a write-back's copy of a merged change, has got one. Nothing tests a cold write whose lane is dropped before its hand-over.
+- **A lone write costs no more than it did,** as far as a crowded host can show. With both clusters up and taking turns, old and new took 2,392 and 2,590, 2,918 and 2,527, and 2,771 and 1,772 µs.
+  `bench/writes lone` gave 2,720 and 3,430, and then 2,980 and 2,890. Both builds make 23 calls to write and 34 to 40 switches of thread for each, while one build's cost moves by a third between runs.
