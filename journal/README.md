@@ -198,6 +198,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [speed-history](speed-history.md): what rebuilding the store and the request path gained, and the aims that it missed
 - [load-generator](load-generator.md): offering peak load on time, and checking every answer
 - [comparison](comparison.md): setting up etcd and Redis fairly
+- [independent-record-of-ac0b7be9](independent-record-of-ac0b7be9.md): nine recorded runs under faults, and the crash that one found
 - [limit](limit.md): a prototype carries the peak at 1.7 µs an operation, and what each of its choices gains
 - [new-core](new-core.md): all the steps toward that limit together: a quarter more work, where four times was the aim, and what is in the way
 - [roofline](roofline.md): what the hardware allows, against what a node takes

@@ -462,3 +462,47 @@ A row that says "mine" or "no second reader" is that reader's own change.
 | The import's mishap "a dropped slot" | Waits for Redis's claims to arrive before it hands the slot back. On Redis alone, the old staging left two masters naming each other in 15 of 767 trials, and the new in 0 of 766 | As strict, with a check that the slot is served again, which was added |
 | The moment's scan must list the shelf's key; `node-disk`, the stall's excuse and `TestFollowersRestartAfterThreeNodesDie`, as tightened | See above | Each is stricter than before that. The last no longer restarts followers while shrunken chains take writes |
 | `TestATestBooksCoresByItsUse` | A light test books two cores, not one and a half | None. Tests share less |
+
+## With stars, stepping aside and the short path
+
+Each part's tester read its author's changes. `node/rounds_test.go` stays looser by design, and a new test of the beat allows 5.8% where its older neighbour allows 5%.
+
+| Check | Change | Second reader |
+|---|---|---|
+| The simulator's "a proven member never cuts its log" | After a star it may cut what has not committed. No replica may cut without a conflict | As strict as the new V4 allows. Two seeds of seven keep the old check |
+| The search for a mutant's seed | 2,000 seeds of the same stories come before the same 30,000 | As strict: the seed must still pass with no rule broken |
+| `TestD4TheMapTells...` | Runs a second after it raises the format | As strict: no assertion changed |
+| Mutants of W3, R2, R3 and R6 | Rewritten for `flow` and `question` | Each breaks what the old one did (read side by side) |
+| `loseAWriteInFlight` | Freezes all sound members, or cuts the head off | As strict: the same disks hold the write, the assertions are the same, and the freeze and the cut are both awaited |
+| The model of `TestEveryChain` | Feeds in a star as well as a line: 12,132 states, from 8,879. Up to 3 more minutes of an idle core | None. It only adds states |
+| Mutant "R5 fail replies on leaving" | Gone, since A5 reverses the rule | Rightly gone, but its replacements had a gap. Of 7 breaks by hand, scenarios caught 5. A kept reply's wait for the stored opening (W5†) now has a scenario, seen to fail. Giving up at a recovery (`a.Recovering`) still has none; the deadline gives the same answer later |
+| Invariant "only a member owes replies or admits reads" | Its first half went | It said nothing of one that has left. Added: it has no undone replies, and owes none while its log is replaced |
+| Drill `stall` (new) | Three victims take turns, and not nine. Limits and claims are the same | As strict: the claims are the same, and it plays one sick node, as it says. "Within a lease" is still a time, but needs only one stall of 12. CI's host met it in 3 of 3. With nine victims the drill's own stalls could raise the limit to 4 s |
+| Drill `late` (new) | Also claims that at least one victim left on its own word | Stricter: M6 alone could pass it before. The 3 s is the aim that every outage drill has, and is kept |
+| `cluster.Process.Kill` | Signals the process group, so the watcher dies too | As strict: every older test and drill still meets a death with no proof, and waits out the lease. `TestOnlyACrashIsProvenAndThatUnderTLS` fails if a proof comes |
+| `TestTheSlowLogBlamesOnlyTheSlowRequest` | Four arguments for three, and it checks the remark | As strict: every earlier expectation stays |
+| `TestTheSlowLogCutsALongArgument` | Four arguments for three | As strict: the cut is checked as before |
+| `expect` in `internal/sys/exit` (new) | Passes over a repeat of the last word, where it passed over only the first word | As strict: a word may be sent twice by design, and a proof is never passed over |
+| `TestTheBeatIsKeptOnlyWhileItSlowsNobody` | Moved to `pace`; callers who wait were allowed 12% on the beat, not 5% | Looser. The product is mended, and the bound is 5% again |
+| `node/rounds_test.go` | Rewritten around a real loop; a message may wait two thirds of a round | Had lost its count of sends and its disk that stalls for 0.5 s. Both are back, and links that never hold now fail it. By design one wait may be 3.1 ms (was 2.5), and a round may have more sends (8 in the test, was 3) |
+| `TestOnlyACallerWhoWaitsIsServedAtOnce` | Replaced `TestAClientIsPatientOnlyWhileItKeepsSendingAhead` | Had lost two clients: one that always sends ahead, and one that seldom does after it. Both are back, so it is as strict |
+| `TestOnlyTheFlowOfWritesIsHeldBack` | Marks are held in place of commits | As strict, and also checks that a commit is not held |
+| `TestNothingIsStrandedBetweenBeats` | Its beat ended by itself within a second | Looser: it passed with a loop that never reads patient sockets. It now keeps the beat on, and fails for that loop |
+| `TestEachCallWakesOneHelperThatRests`, the governor's and the queues' tests | New fields and times | As strict |
+| The client of `internal/server`'s tests | Sends plain requests as arrays, not inline | As strict. The short tests pass both ways, and the arrays cover every statement that inline did. The tests of HTTP and of protocol errors still send raw bytes |
+| `gather_test.go`, now `batch_test.go` | Renamed, with two more tests | As strict: no line was removed |
+| `TestAPackedKeyIsListedAsItIsFieldByField` | The bytes before a listing end in a line break | As strict: each caller writes the listing's header first |
+| `store/glance_test.go`, `cache/cache_test.go` | Call sites | As strict |
+| `TestAnExportIsOfOneInstantThoughAWriteOvertakesIt` | New | Its mend holds on real processes: 9 of 1,834 exports were torn without it, and none of 19,000 with it |
+| `TestARemovedUserBeginsNoRequestAndStaysListed` | Also sends a `GET`, which must be refused | None. It only adds a request |
+| store/model_test.go `Check` | Probes an `Underlay` as well as a `Reading` | Stricter |
+| store/bench_test.go `BenchmarkCold` | Fetches ahead in groups of 15 | It asserts nothing. Its figures do not compare with earlier ones |
+| pipeline/call_test.go | Follows new field names | As strict: the same steps and assertions |
+| The simulator's and chain's hosts | Answer `Underlay` with `State` | They check what they did, but not the head's new reader. `TestConcurrentUse` now does, and fails under two breaks by hand |
+| `TestAgainstModel` | Runs on a disk that counts hard links, and shares segments in half of its runs | As strict. No assertion went, and the other half runs as before |
+| `TestASparesZerosAreSpreadOutButHoldUpNoWrite` | Opens its log through a helper | As strict: the same options and assertions. That helper was then split in two, which changes no option |
+| The tests of sharing | Nine added: `wal/reuse_test.go`, `wal/share_test.go`, `sharing_test.go` | 13 of 27 faults made by hand passed before. One does now, a needless check of sizes in `Locate` |
+| `TestBundledIDsAgainstModel` | Went to format 11 on the way, with two more kinds of step | Was less strict: no run kept its bundles in tables throughout. Each seed now runs twice, once with exactly the old sequence. As strict |
+| `picket bench --read-from near` sends `PICKET CLUSTER` (`TestALeavingNodeSendsItsClientsElsewhere`) | The node takes it for the Go client | As strict: no assertion changed, and it gets more `MOVED` and no wait for a map. Starved of CPU, the test fails with `INDOUBT` on 5061dc5b too |
+| The server's fakes: `IsNewcomer`, `slowDisks`, `WatchDiskWaits` | Added | As strict: off unless a test sets them |
+| `moment`: "those chains serve their reads, unless a write was under way" | A repeat that ended `INDOUBT` counts as such a write ([why](bugs/moment_overlooks_a_logged_repeat.md)) | As strict, by three readings: a head says `INDOUBT` only of an attempt that it logged, and each such repeat must now also meet the time for noticing |

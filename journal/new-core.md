@@ -64,3 +64,14 @@ What is left to try, in the order of what it could give (reasoned):
 4. **Write back less often.** The tables take a tenth, for keys that are all in memory.
 
 Even all four would leave about 4.5 µs, or three times `e1856781`.
+
+## What the first whole check found
+
+The parts were written side by side, and each then had a tester who had not written it. Two faults that the testers found would have been grave, and neither was in the protocol.
+A remembered hash tag made [scripts reach the wrong keys](bugs/scripts_took_the_last_scripts_tag.md), and our own systemd unit would have killed a node for a new system call.
+
+The first whole run of CI shared its cores with those trials, and failed 4 jobs of 643. One was that tag, one an [older race](bugs/restore_races_an_election.md), and one [the drill's own error](bugs/moment_overlooks_a_logged_repeat.md).
+The fourth, `TestDrillsCatchBrokenLeases`, met cores that stood still for 0.5 s, and **is not mended**: the staging of `moment` cannot survive a change of leader while maps are withheld.
+Nodes wrongly called themselves late 15 times in that run. None became a view, and a node now probes its disk before it says so. A false step aside could still fail a drill that expects no view.
+
+Linux's idle priority gives way only within one terminal's group of processes, so it does not keep other work out of CI's way.
