@@ -31,6 +31,9 @@ The two builds took turns on a virtual machine of 32 cores that ran nothing else
 With real saves the new build wrote *more*: 24.9 to 26.8 GB in the minute against 23.0 to 23.9, and 464 to 484 MB/s in the short runs against 316 to 326.
 The short runs pay for their loading, and the long ones came before a2f4880a, until which hardly a file was reused ([writing-a-save-once](writing-a-save-once.md)).
 
+After that mend, and 90 s of warm-up, e1c33e07 wrote **12.3 GB in 45 s in each of three runs, against 18.4, 17.5 and 17.2.** Its write p99 was 23, 33 and 50 ms against 93, 152 and 158,
+its read p99 4.1, 9.6 and 8.1 against 4.9, 5.0 and 11.3, and an operation took 12.6, 12.7 and 15.3 µs against 16.8, 15.5 and 18.5. That host was busy: the runs waited 9, 127 and 594 s for it, and the old build's 62, 38 and 871.
+
 Nothing here ran on separate machines, for thirty minutes, or beside Valkey, so [the table of where the time goes](where-time-goes.md) has not been made again.
 
 ## What stands in the way
@@ -73,5 +76,7 @@ A remembered hash tag made [scripts reach the wrong keys](bugs/scripts_took_the_
 The first whole run of CI shared its cores with those trials, and failed 4 jobs of 643. One was that tag, one an [older race](bugs/restore_races_an_election.md), and one [the drill's own error](bugs/moment_overlooks_a_logged_repeat.md).
 The fourth, `TestDrillsCatchBrokenLeases`, met cores that stood still for 0.5 s, and **is not mended**: the staging of `moment` cannot survive a change of leader while maps are withheld.
 Nodes wrongly called themselves late 15 times in that run. None became a view, and a node now probes its disk before it says so. A false step aside could still fail a drill that expects no view.
+
+The second whole run, on a quiet machine, found that [`DBSIZE` could count an expired key](bugs/count_keeps_an_expired_key.md).
 
 Linux's idle priority gives way only within one terminal's group of processes, so it does not keep other work out of CI's way.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // overtaken is a state as weak as a kv.Reading may be: a write is applied just before it lists keys.
@@ -50,5 +51,30 @@ func TestAnExportIsOfOneInstantThoughAWriteOvertakesIt(t *testing.T) {
 	state := &overtaken{before: before.state, after: after.state, met: map[string]kv.Reader{}}
 	if got := string(r.Read(state, clock, RESP2, nil)); got != want {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+// midEntry is a state in which an entry has reached all keys but the count, and ends only if a reader waits for it.
+type midEntry struct {
+	kv.Reader
+	count kv.Reader
+}
+
+func (m *midEntry) MeetTogether([][]byte) { m.count = m.Reader }
+
+func (m *midEntry) Get(key, field []byte) ([]byte, bool) {
+	if string(key) == string(sizeKey) {
+		return m.count.Get(key, field)
+	}
+	return m.Reader.Get(key, field)
+}
+
+func TestACountLacksAKeyWhoseExpiryOvertakesIt(t *testing.T) {
+	before, after := newDB(t), newDB(t)
+	before.say("SET due 1 PX 100")
+	state := &midEntry{Reader: after.state, count: before.state}
+	size, err := UnexpiredSize(state, doubtingClock{now: before.now + 200}, view.Range{Last: view.SlotCount - 1})
+	if size != 0 || err != nil {
+		t.Errorf("got %d, %v", size, err)
 	}
 }

@@ -4,13 +4,24 @@ import (
 	"encoding/binary"
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
+	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
 // Every write that makes or removes a key changes the chain's count of keys. A statistic must not stop those writes,
 // so while damage has taken the count, they count under another key. The sum is right again if a good copy turns up.
 
-// Size returns the number of users' keys in one chain, for DBSIZE.
+// Size returns the number of users' keys in one chain.
 func Size(state kv.Reader) int64 { return countIn(state, sizeKey) + countIn(state, sizeChangeKey) }
+
+// UnexpiredSize is Size for DBSIZE, which must count no key that is overdue (E3).
+// It counts last, so that the count has every deletion that the look for such keys has seen.
+func UnexpiredSize(state kv.Reader, clock kv.Clock, served view.Range) (int64, error) {
+	if err := AnyOverdueIn(state, clock, served); err != nil {
+		return 0, err
+	}
+	kv.MeetTogether(state, sizeKey, sizeChangeKey)
+	return Size(state), nil
+}
 
 func countIn(state kv.Reader, key []byte) int64 {
 	stored, _ := state.Get(key, nil)

@@ -95,17 +95,23 @@ func (c *Chain) read(peeking bool, together [][]byte) *Reading {
 			defer c.applying.Unlock()
 		}
 	case !c.midEntry.Load() || r.mayWait():
-		c.applying.Lock()
-		defer c.applying.Unlock()
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		for _, key := range together {
-			if r.find(key) == nil {
-				r.fix(r.add(key))
-			}
-		}
+		r.MeetTogether(together)
 	}
 	return r
+}
+
+// MeetTogether is for kv.MeetTogether. It waits for an entry that is being applied.
+func (r *Reading) MeetTogether(keys [][]byte) {
+	c := r.chain
+	c.applying.Lock()
+	defer c.applying.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, key := range keys {
+		if r.find(key) == nil {
+			r.fix(r.add(key))
+		}
+	}
 }
 
 // hasChanged reports whether the key has changed since the last write-back began. None begins amid an entry.

@@ -64,6 +64,14 @@ func IsLost(state Reader, key []byte) bool {
 	return ok && knows.Lost(key)
 }
 
+// MeetTogether has a Reading show these keys, which it has not met yet, as of one instant.
+// That instant has all of every entry of which the Reading has shown a part.
+func MeetTogether(state Reader, keys ...[]byte) {
+	if reading, ok := state.(interface{ MeetTogether(keys [][]byte) }); ok {
+		reading.MeetTogether(keys)
+	}
+}
+
 // ChargeTo has the state charge a budget for the deleted fields that its listings pass over. Their number differs
 // from node to node, so it may decide where a request runs, but must count toward none of its limits.
 func ChargeTo(state Reader, budget *Budget) {

@@ -60,9 +60,10 @@ func (s *Session) countListed() (total int64, err error) {
 		}
 		var size int64
 		var counted view.Range
-		err := s.readUnexpired(share.Chain, share.First, func(state kv.Reader, clock kv.Clock, served view.Range) error {
-			size, counted = command.Size(state), served
-			return command.AnyOverdueIn(state, clock, served)
+		err := s.readUnexpired(share.Chain, share.First, func(state kv.Reader, clock kv.Clock, served view.Range) (err error) {
+			size, err = command.UnexpiredSize(state, clock, served)
+			counted = served
+			return err
 		})
 		if err != nil {
 			return 0, err
