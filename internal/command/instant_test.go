@@ -54,27 +54,25 @@ func TestAnExportIsOfOneInstantThoughAWriteOvertakesIt(t *testing.T) {
 	}
 }
 
-// midEntry is a state in which an entry has reached all keys but the count, and ends only if a reader waits for it.
-type midEntry struct {
-	kv.Reader
-	count kv.Reader
-}
-
-func (m *midEntry) MeetTogether([][]byte) { m.count = m.Reader }
-
-func (m *midEntry) Get(key, field []byte) ([]byte, bool) {
-	if string(key) == string(sizeKey) {
-		return m.count.Get(key, field)
+// MeetTogether lets the write overtake the reading just afterwards.
+func (o *overtaken) MeetTogether(keys [][]byte) {
+	for _, key := range keys {
+		o.source(key)
 	}
-	return m.Reader.Get(key, field)
+	o.listed = true
 }
 
-func TestACountLacksAKeyWhoseExpiryOvertakesIt(t *testing.T) {
-	before, after := newDB(t), newDB(t)
-	before.say("SET due 1 PX 100")
-	state := &midEntry{Reader: after.state, count: before.state}
-	size, err := UnexpiredSize(state, doubtingClock{now: before.now + 200}, view.Range{Last: view.SlotCount - 1})
-	if size != 0 || err != nil {
-		t.Errorf("got %d, %v", size, err)
+func TestACountHasNoOverdueKeyThoughAWriteOvertakesIt(t *testing.T) {
+	with, without := newDB(t), newDB(t)
+	with.say("SET due 1 PX 100")
+	for name, state := range map[string]*overtaken{
+		"its deletion":      {before: with.state, after: without.state},
+		"its late creation": {before: without.state, after: with.state},
+	} {
+		state.met = map[string]kv.Reader{}
+		size, err := UnexpiredSize(state, doubtingClock{now: with.now + 200}, view.Range{Last: view.SlotCount - 1})
+		if !state.listed || size != 0 && err != ErrOverdue {
+			t.Errorf("amid %s: %d, %v", name, size, err)
+		}
 	}
 }

@@ -114,11 +114,20 @@ func AnyOverdueIn(state kv.Reader, clock kv.Clock, slots view.Range) (err error)
 		}
 		for _, alarm := range due {
 			if slot, _ := slotOfKey(alarm.key()); err == nil && slots.Has(slot) && !isOffLimits(alarm.key()) {
-				err = x.overdue(sight{key: alarm.key()})
+				err = x.overdueAtAlarm(alarm)
 			}
 		}
 	}
 	return err
+}
+
+// overdueAtAlarm allows for a key that is shown as of a later instant than the schedule. If it has lost
+// this alarm since, it may have been overdue then, and the caller must look again.
+func (x *execution) overdueAtAlarm(alarm Alarm) error {
+	if stored, found := x.state.Get(alarm.key(), alarmField); !found || parseTime(stored) != alarm.Time() {
+		return ErrOverdue
+	}
+	return x.overdue(sight{key: alarm.key()})
 }
 
 // seesDue changes nothing, and counts toward no limit.

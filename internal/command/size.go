@@ -14,13 +14,9 @@ import (
 func Size(state kv.Reader) int64 { return countIn(state, sizeKey) + countIn(state, sizeChangeKey) }
 
 // UnexpiredSize is Size for DBSIZE, which must count no key that is overdue (E3).
-// It counts last, so that the count has every deletion that the look for such keys has seen.
 func UnexpiredSize(state kv.Reader, clock kv.Clock, served view.Range) (int64, error) {
-	if err := AnyOverdueIn(state, clock, served); err != nil {
-		return 0, err
-	}
-	kv.MeetTogether(state, sizeKey, sizeChangeKey)
-	return Size(state), nil
+	kv.MeetTogether(state, scheduleKey, sizeKey, sizeChangeKey)
+	return Size(state), AnyOverdueIn(state, clock, served)
 }
 
 func countIn(state kv.Reader, key []byte) int64 {

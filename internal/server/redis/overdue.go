@@ -26,8 +26,9 @@ func (s *Session) readUnexpired(id view.ChainID, slot view.Slot, read func(kv.Re
 	}
 	// A count or KEYS goes through many chains, and must not wait for each one's next turn of expiry.
 	timeAtStart := sync.OnceValue(func() stoppedClock {
+		elapsed := s.node.Uptime() - s.began // first, so that a stall between the two cannot backdate the request
 		at, doubt := replica.TimeOfDay()
-		return stoppedClock{at - kv.Timestamp((s.node.Uptime() - s.began).Milliseconds()), doubt}
+		return stoppedClock{at - kv.Timestamp(elapsed.Milliseconds()), doubt}
 	})
 	for {
 		var overdue error

@@ -154,12 +154,9 @@ func (s *Session) countKeys(slots []view.Slot, keys map[view.Slot]int) error {
 		var finished, whole bool
 		run := view.Range{First: slots[0], Last: slots[n-1]}
 		err := s.readUnexpired(id, run.First, func(state kv.Reader, clock kv.Clock, served view.Range) error {
-			if err := command.AnyOverdueIn(state, clock, run); err != nil {
-				return err
-			}
 			counts, finished = command.CountKeys(state, run, inTime)
 			whole = served.Has(run.Last)
-			return nil
+			return command.AnyOverdueIn(state, clock, run) // After a listing, the state is of that listing's instant.
 		})
 		switch {
 		case err != nil:
