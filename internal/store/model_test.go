@@ -23,6 +23,7 @@ func TestAgainstModel(t *testing.T) {
 		m := &model{disk: newNamesFS(), chains: map[view.ChainID]*modelChain{}}
 		m.logBytes = rapid.SampledFrom([]int64{64 << 10, 8 << 20}).Draw(t, "logBytes")
 		m.cacheBytes = rapid.SampledFrom([]int64{64 << 10, 16 << 20}).Draw(t, "cacheBytes")
+		m.openBlobs = rapid.SampledFrom([]int{1, 64}).Draw(t, "openBlobs")
 		m.shares = rapid.Bool().Draw(t, "shares")
 		for _, id := range modelChains {
 			m.chains[id] = &modelChain{}
@@ -41,6 +42,7 @@ type model struct {
 	shares     bool // its segments with the blob files
 	logBytes   int64
 	cacheBytes int64
+	openBlobs  int
 	store      *testStore
 	chains     map[view.ChainID]*modelChain
 	views      view.Number
@@ -95,7 +97,7 @@ var (
 
 func (m *model) open(t *rapid.T) {
 	opts := testOptions(m.disk)
-	opts.LogBytes, opts.CacheBytes = m.logBytes, m.cacheBytes
+	opts.LogBytes, opts.CacheBytes, opts.openBlobs = m.logBytes, m.cacheBytes, m.openBlobs
 	if m.store = open(t, opts); m.shares {
 		m.Upgrade(t)
 	}

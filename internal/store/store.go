@@ -37,6 +37,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/feed"
 	"github.com/tallow-arcade/picket/internal/store/pacer"
 	"github.com/tallow-arcade/picket/internal/store/wal"
+	"github.com/tallow-arcade/picket/internal/sys/footprint"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
@@ -60,11 +61,14 @@ type Options struct {
 
 	// missedBytes is what the feed may grow to while a chain lacks a member. It does so only if its Bytes were not given.
 	missedBytes int64
+	// openBlobs is blob.Options.MaxOpen.
+	openBlobs int
 }
 
 func (o Options) withDefaults() Options {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
+	o.openBlobs = cmp.Or(o.openBlobs, footprint.OpenFiles().Blobs)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	return o
 }
@@ -214,7 +218,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	if s.blobs, err = blob.Open(blob.Options{Dir: o.path(dataDir, blobDir), FS: o.FS, MinFileBytes: o.LogBytes / 32,
-		Check: s.check, Reuse: s.sharing.reuse}); err != nil {
+		MaxOpen: o.openBlobs, Check: s.check, Reuse: s.sharing.reuse}); err != nil {
 		return err
 	}
 	if err := s.blobs.Missing(); err != nil {

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
@@ -17,7 +15,7 @@ import (
 // will have about so many bytes. Nothing may write over what the log has synced there, for as long as the file has this name.
 func (s *Store) Adopt(path string, segment uint32, size int64) bool {
 	s.mu.Lock()
-	f := &file{id: s.nextID, size: size, adopted: true}
+	f := &file{id: s.nextID, size: size, adopted: true, exists: true}
 	s.nextID++
 	s.mu.Unlock()
 
@@ -31,9 +29,7 @@ func (s *Store) Adopt(path string, segment uint32, size int64) bool {
 		o.Check(errors.Join(disk.Remove(o.FS, name), disk.SyncDir(o.FS, o.Dir)))
 		return false
 	}
-	handle, err := o.FS.Open(name, vfs.RandomReadsOption)
-	o.Check(err)
-	f.setHandle(handle)
+	o.Check(s.openHandle(f))
 	f.written.Store(math.MaxInt64)
 
 	s.mu.Lock()
@@ -73,5 +69,5 @@ func (s *Store) FinishSegmentsBefore(segment uint32) {
 	maps.DeleteFunc(s.segments, func(number uint32, _ *file) bool { return number < segment })
 }
 
-// Count returns how many files are open.
+// Count returns how many files there are.
 func (s *Store) Count() int { return len(s.allFiles()) }

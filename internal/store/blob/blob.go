@@ -19,7 +19,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
@@ -108,19 +107,14 @@ type file struct {
 	adopted bool // from the log, by this process
 	// written is how much can be read through handle. The values after that are in unwritten, by offset.
 	written atomic.Int64
-	handle  vfs.File
-	fd      uintptr // of handle; asking for it each time would wait for memory twice more
+	handle
+	exists bool // on the disk. Once the file is in allFiles, the store's writing guards this.
 
 	// The store's mu guards these.
 	size      int64
 	unwritten map[int64][]byte
 	retired   bool
 	pins      int // of PinPresent
-}
-
-func (f *file) setHandle(handle vfs.File) {
-	f.handle, f.fd = handle, handle.Fd()
-	disk.ForgoAccessTimes(f.fd)
 }
 
 // allFiles returns a map that never changes. It has the retired files too, until they are removed.
@@ -141,10 +135,15 @@ func (s *Store) Read(dst []byte, ref Ref) error {
 	}
 	if s.readUnwritten(dst, f, ref) {
 		return nil
-	} else if f.written.Load() == 0 { // It may have no handle yet.
+	} else if f.written.Load() == 0 { // It may not exist yet.
 		return disk.Damaged("%v has no value at offset %d", ref.File(), ref.offset())
 	}
-	return ref.Read(dst, f.handle)
+	s.fetchWanted()
+	if err := s.use(f); err != nil {
+		return err
+	}
+	defer f.done()
+	return ref.Read(dst, f.reader)
 }
 
 // Read copies the value from its file into dst, which has its Size.
@@ -163,7 +162,13 @@ func (r Ref) Read(dst []byte, file io.ReaderAt) error {
 }
 
 // TryRead is Read, unless that would fail, or need the disk. It is for those who must go on while the disk stalls.
-func (s *Store) TryRead(dst []byte, ref Ref) bool { return s.tryRead(dst, ref, disk.ReadCached) }
+func (s *Store) TryRead(dst []byte, ref Ref) bool {
+	read := s.tryRead(dst, ref, disk.ReadCached)
+	if !read {
+		s.want(ref)
+	}
+	return read
+}
 
 // ReadOrFetch is TryRead, but has the kernel start to fetch a value that it lacks. That may wait for a disk that stalls.
 func (s *Store) ReadOrFetch(dst []byte, ref Ref) bool { return s.tryRead(dst, ref, disk.ReadOrFetch) }
@@ -175,7 +180,11 @@ func (s *Store) tryRead(dst []byte, ref Ref, read func(fd uintptr, dst []byte, o
 	} else if s.readUnwritten(dst, f, ref) {
 		return true
 	}
-	return f.written.Load() > 0 && read(f.fd, dst, ref.offset()) && ref.Matches(dst)
+	if !f.tryUse() {
+		return false
+	}
+	defer f.done()
+	return read(f.fd, dst, ref.offset()) && ref.Matches(dst)
 }
 
 func (s *Store) readUnwritten(dst []byte, f *file, ref Ref) bool {

@@ -12,7 +12,7 @@ import (
 
 // To start a fetch can wait for a disk that stalls, and TryRead's callers hold a thread that Go cannot replace.
 func TestTryReadLeavesTheDiskAlone(t *testing.T) {
-	s, err := Open(Options{Dir: filepath.Join(t.TempDir(), "blobs"), FS: vfs.Default, MinFileBytes: 1 << 20, Check: func(err error) {
+	s, err := Open(Options{Dir: filepath.Join(t.TempDir(), "blobs"), FS: vfs.Default, MinFileBytes: 1 << 20, MaxOpen: 1, Check: func(err error) {
 		if err != nil {
 			panic(err)
 		}
@@ -22,7 +22,7 @@ func TestTryReadLeavesTheDiskAlone(t *testing.T) {
 	}
 	defer s.Close()
 	value, got := bytes.Repeat([]byte("save"), 3000), make([]byte, 12000)
-	ref := s.Put(value)
+	ref, other := s.Put(value), s.Put(value)
 	s.Sync()
 	fd := s.allFiles()[ref.File()].fd
 	cached := func() uint64 {
@@ -36,12 +36,24 @@ func TestTryReadLeavesTheDiskAlone(t *testing.T) {
 		t.Error("a read may write the time of access")
 	}
 
+	knows := cached() > 0
 	if err := unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED); err != nil {
 		t.Fatal(os.NewSyscallError("fadvise", err))
 	}
 	before := cached() // A file system in memory keeps its pages.
 	if s.TryRead(got, ref); cached() > before {
 		t.Errorf("TryRead has fetched %d pages", cached()-before)
+	}
+	// The first Read starts the fetches of all that were missed. A machine that stalls may let the list grow stale.
+	for range 100 {
+		s.TryRead(got, ref)
+		s.TryRead(got, other)
+		if s.fetchWanted(); cached() > before {
+			break
+		}
+	}
+	if knows && cached() == 0 {
+		t.Error("fetchWanted has fetched nothing")
 	}
 	if err := s.Read(got, ref); err != nil {
 		t.Fatal(err)

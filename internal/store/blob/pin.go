@@ -124,12 +124,12 @@ func (s *Store) RemoveRetired() {
 	s.writing.Lock()
 	s.flush() // One may be finished and not yet written.
 	if slices.Contains(files, s.open) {
-		s.open = nil
+		s.opts.Check(s.endWriting())
 	}
 	s.opts.Check(s.writeList())
 	s.writing.Unlock()
 	for _, f := range files {
-		s.opts.Check(f.handle.Close())
+		s.opts.Check(s.handles.close(&f.handle))
 		if s.opts.Reuse == nil || !s.opts.Reuse(s.Path(f.id), f.size) {
 			s.opts.Check(disk.Remove(s.opts.FS, s.Path(f.id)))
 		}

@@ -25,11 +25,13 @@ const (
 	firstID = 1 << 30
 )
 
-// Options configure a Store. All but Reuse are required.
+// Options configure a Store. All but Reuse and MaxOpen are required.
 type Options struct {
 	Dir          string
 	FS           vfs.FS
 	MinFileBytes int64
+	// MaxOpen is how many files are kept open for reading. A file beyond those is opened for its read.
+	MaxOpen int
 	// Check is given the outcome of writes. It must not return if that is an error.
 	Check func(error)
 	// Reuse, if set, is offered each file that is about to be removed. It reports whether it has moved the file away.
@@ -46,11 +48,14 @@ type Store struct {
 	era   atomic.Pointer[era]
 
 	missing error
+	handles handles
+	wanted  wanted
 
 	// writing is held during I/O, and comes before mu.
 	writing          sync.Mutex
-	open             *file // the last that was written to
-	synced, underWay int64 // how much of it is on disk, and on its way there
+	open             *file    // the last that was written to
+	writer           vfs.File // of open
+	synced, underWay int64    // how much of it is on disk, and on its way there
 	buffer           []byte
 	lost             []FileID // listed and missing, and perhaps still referred to
 	flushes          sync.WaitGroup
@@ -122,7 +127,7 @@ func (s *Store) writeList() error {
 	}
 	ids := append([]FileID{}, s.lost...)
 	for id, f := range files {
-		if f.handle != nil {
+		if f.exists {
 			ids = append(ids, id)
 		}
 	}
@@ -204,30 +209,24 @@ func (s *Store) Missing() error { return s.missing }
 func (s *Store) Path(id FileID) string { return s.opts.FS.PathJoin(s.opts.Dir, id.String()) }
 
 func (s *Store) openFile(id FileID) error {
-	handle, err := s.opts.FS.Open(s.Path(id), vfs.RandomReadsOption)
+	f := &file{id: id, exists: true}
+	if err := s.openHandle(f); err != nil {
+		return err
+	}
+	info, err := f.reader.Stat()
 	if err != nil {
 		return err
 	}
-	info, err := handle.Stat()
-	if err != nil {
-		return errors.Join(err, handle.Close())
-	}
-	f := &file{id: id, size: info.Size()}
-	f.setHandle(handle)
+	f.size = info.Size()
 	f.written.Store(f.size)
 	s.allFiles()[id], s.nextID, s.bytes = f, max(s.nextID, id+1), s.bytes+f.size
 	return nil
 }
 
 // Close closes the files. What has not been synced may be lost.
-func (s *Store) Close() (err error) {
+func (s *Store) Close() error {
 	s.flushes.Wait()
-	for _, f := range s.allFiles() {
-		if f.handle != nil {
-			err = errors.Join(err, f.handle.Close())
-		}
-	}
-	return err
+	return errors.Join(s.endWriting(), s.handles.keepOnly(0))
 }
 
 // Put stores a value, which must not be empty, nor change until the next Flush has returned.
@@ -302,25 +301,35 @@ func (s *Store) write(f *file, values []byte) {
 	o := s.opts
 	if f != s.open {
 		s.syncOpen()
-		handle, err := o.FS.OpenReadWrite(s.Path(f.id), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
+		o.Check(s.endWriting())
+		writer, err := o.FS.OpenReadWrite(s.Path(f.id), vfs.WriteCategoryUnspecified)
 		o.Check(err)
-		f.setHandle(handle)
+		s.writer, f.exists = writer, true
+		o.Check(s.openHandle(f))
 		o.Check(disk.SyncDir(o.FS, o.Dir))
 		o.Check(s.writeList())
 		s.open, s.synced, s.underWay = f, 0, 0
 	}
-	_, err := f.handle.Write(values)
+	_, err := s.writer.Write(values)
 	o.Check(err)
 	if end := f.written.Load() + int64(len(values)); end-s.underWay >= disk.SyncBytes {
-		_, err = f.handle.SyncTo(end)
+		_, err = s.writer.SyncTo(end)
 		o.Check(err)
 		s.underWay = end
 	}
 }
 
+func (s *Store) endWriting() (err error) {
+	if s.writer != nil {
+		err = s.writer.Close()
+	}
+	s.open, s.writer = nil, nil
+	return err
+}
+
 func (s *Store) syncOpen() {
 	if f := s.open; f != nil && s.synced < f.written.Load() {
-		s.opts.Check(f.handle.SyncData())
+		s.opts.Check(s.writer.SyncData())
 		s.synced = f.written.Load()
 	}
 }

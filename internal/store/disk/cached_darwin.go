@@ -8,3 +8,6 @@ func ReadOrFetch(uintptr, []byte, int64) bool { return false }
 
 // ForgoAccessTimes does nothing.
 func ForgoAccessTimes(uintptr) {}
+
+// StartFetch does nothing.
+func StartFetch(uintptr, int64, int64) {}

@@ -50,3 +50,8 @@ func ReadOrFetch(fd uintptr, dst []byte, offset int64) bool {
 	n, _, _ := unix.Syscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	return int(n) == len(dst)
 }
+
+// StartFetch has the kernel fetch a part of a file, and waits only for a place in the device's queue.
+func StartFetch(fd uintptr, offset, size int64) {
+	_ = unix.Fadvise(int(fd), offset, size, unix.FADV_WILLNEED)
+}

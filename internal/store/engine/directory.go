@@ -239,7 +239,7 @@ func (e *Engine) RenewDirectory(ctx context.Context) {
 
 // listTables fills the directory, and returns its open tables by their paths. The newest come first, should it run out of room.
 func (e *Engine) listTables(ctx context.Context, dir *directory, levels [][]pebble.SSTableInfo) map[string]*directTable {
-	open, room, files := map[string]*directTable{}, maxDirectoryBytes, footprint.OpenFiles().Tables/2
+	open, room, files := map[string]*directTable{}, maxDirectoryBytes, footprint.OpenFiles().Directory
 	tables := inReadOrder(levels)
 	lastLevel := len(tables) - len(levels[len(levels)-1])
 	for i, t := range tables {
