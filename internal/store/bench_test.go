@@ -106,6 +106,42 @@ func BenchmarkCold(b *testing.B) {
 	b.ReportMetric(float64(reading)/float64(b.N*reads), "ns/read")
 }
 
+// BenchmarkTables times what a write costs a replica from applying on: its write-back, and its share of flushes and compactions.
+// An iteration is a second of the peak, applied at once. What is still owed at the end is done, and counted.
+// Run it with -players 300000 -save 256 -cache 2048 -benchtime 120x.
+func BenchmarkTables(b *testing.B) {
+	n := newBenchNode(b, 400)
+	p := newPlayers(*playersFlag, len(n.chains), *itemsFlag)
+	settle := func() {
+		n.store.flush()
+		for before, written := int64(-1), int64(0); written != before; _, written = usage() {
+			before = written
+			time.Sleep(time.Second)
+		}
+	}
+	settle()
+	defer startProfile(b)()
+	cpu, written := usage()
+	for second := int64(0); b.Loop(); second++ {
+		for range *writesFlag {
+			player := p.draw(time.Unix(second, 0))
+			c := n.chains[p.chain(player)]
+			c.last++
+			e := entry(c.last)
+			e.Effects, _ = p.write(player)
+			c.Apply([]kv.Entry{e})
+		}
+		n.store.writeBacks.running.Wait()
+	}
+	settle()
+	cpuAfter, writtenAfter := usage()
+	writes := float64(b.N * *writesFlag)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(cpuAfter-cpu)/writes, "cpu-ns/write")
+	b.ReportMetric(float64(writtenAfter-written)/writes, "disk-B/write")
+	b.Log("\n", n.store.engine.Metrics())
+}
+
 // BenchmarkCopy copies a chain between two stores, while the source takes writes and reads.
 func BenchmarkCopy(b *testing.B) {
 	n := newBenchNode(b, 1)
