@@ -120,6 +120,7 @@ func BenchmarkTables(b *testing.B) {
 		}
 	}
 	settle()
+	b.Log("\n", n.store.engine.Metrics())
 	defer startProfile(b)()
 	cpu, written := usage()
 	for second := int64(0); b.Loop(); second++ {

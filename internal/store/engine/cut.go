@@ -459,6 +459,7 @@ func (e *Engine) withTable(path string, use func(*sstable.Reader, sstable.Readab
 	if err != nil {
 		return err
 	}
+	file = &readAhead{File: file}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return errors.Join(err, file.Close())

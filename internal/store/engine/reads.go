@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 
@@ -70,6 +71,9 @@ func (fs watchedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) 
 	f, err := fs.FS.Open(name, opts...)
 	if err != nil || !strings.HasSuffix(name, tableSuffix) {
 		return f, err
+	}
+	if slices.Contains(opts, vfs.SequentialReadsOption) { // as a compaction asks
+		f = &readAhead{File: f}
 	}
 	return tableInput{f, fs.engine}, nil
 }
