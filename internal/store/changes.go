@@ -50,8 +50,8 @@ type change struct {
 }
 
 const (
-	// changeOverhead is roughly what a change takes besides its key and delta.
-	changeOverhead = 64
+	// These are roughly what a change takes besides its key and delta: once it is folded, and as a note with its link.
+	changeOverhead, noteOverhead = 64, 28
 	// To copy a byte copiesPerWrite times costs about as much as to write it back.
 	copiesPerWrite = 16
 	// A delta of up to maxWalkedBytes takes about a microsecond to search without an index.
@@ -233,7 +233,7 @@ func timeOf(key []byte) uint64 { return firstEight(key[1:]) }
 // addRecent copies a change to a key.
 func (c *Chain) addRecent(state byte, key []byte, delta record.Record) {
 	c.active.recent.add(state, key, delta)
-	c.countChange(changeOverhead + len(key) + len(delta))
+	c.countChange(noteOverhead + len(key) + len(delta))
 }
 
 // setChange replaces what changeOf has just returned.

@@ -103,7 +103,7 @@ func (c *Chain) freezeChanges() (upTo view.Position, needed bool) {
 	if needed = c.applied != c.checkpoint.Position || c.active.bytes > 0; needed {
 		c.frozen, c.active = c.active, changes{}
 		if c.frozen.due { // The next changes will be much like these.
-			c.active.recent.notes = make([]byte, 0, min(2*len(c.frozen.recent.notes), int(c.store.changeShare()/2)))
+			c.active.recent.notes = make([]byte, 0, min(2*len(c.frozen.recent.notes), int(c.store.changeShare()*2/3)))
 		}
 		c.epoch++
 	}
