@@ -17,7 +17,7 @@ import (
 // Changes gather in memory for some seconds before they are written back. Keys cost Pebble several
 // times less in a sorted run than one by one, and a hot key is then written once for many changes.
 const (
-	maxChangeBytes      = 128 << 20 // of all chains, which share it equally
+	maxChangeBytes      = 64 << 20 // of all chains, which share it equally
 	maxChainChangeBytes = 1 << 20
 	// maxColdChangeBytes may gather from the replay on, while chains wait to be loaded. It is more than a crash usually leaves to replay.
 	maxColdChangeBytes = 3 * maxChangeBytes
