@@ -54,7 +54,12 @@ type Entry struct {
 // Request is a request ID and its outcome: OK, or the text of its error. A Transfer shows three times: as
 // PENDING, then on the other chain as DELIVERED or UNDELIVERED, and at last as DONE or with its error.
 // One with further payees also shows as PAID n or UNPAID n at each, and as SETTLED n at home.
-type Request struct{ ID, Outcome string }
+type Request struct {
+	ID, Outcome string
+	// Tag is what the ID is unique within: a hash tag in braces, or a key that has none. For a Transfer it is the home.
+	// It may be empty in an entry that an earlier release wrote or served.
+	Tag string
+}
 
 // Change is a Redis command that says what a key ends up as, such as SET, HSET, SREM or DEL.
 type Change struct {
@@ -305,9 +310,13 @@ type routedPage struct {
 // page gives up after so many failed attempts.
 func (c *Client) page(ctx context.Context, failures int, via kind, key string, chain int, cursor Cursor, options ...string) (routedPage, error) {
 	request := append([]string{"PICKET", "FEED", strconv.Itoa(chain), string(cursor)}, options...)
-	reply, err := c.doUpTo(ctx, failures, via, key, append(request, "MOVES", "USERS"))
-	if err != nil && strings.Contains(err.Error(), "syntax error") { // A node of the last release, amid a rolling upgrade. No slot moves then.
-		reply, err = c.doUpTo(ctx, failures, via, key, request)
+	var reply rueidis.RedisMessage
+	var err error
+	for _, known := range [][]string{{"MOVES", "USERS", "TAGS"}, {"MOVES", "USERS"}, nil} { // Nodes of earlier releases know fewer.
+		reply, err = c.doUpTo(ctx, failures, via, key, slices.Concat(request, known))
+		if err == nil || !strings.Contains(err.Error(), "syntax error") {
+			break
+		}
 	}
 	return parsePage(chain, reply, err)
 }
@@ -349,8 +358,8 @@ func parsePage(chain int, reply rueidis.RedisMessage, err error) (routedPage, er
 			e.User = p.text(parts[4])
 		}
 		for _, request := range p.array(parts[2], 0) {
-			pair := p.array(request, 2)
-			e.Requests = append(e.Requests, Request{p.text(pair[0]), p.text(pair[1])})
+			words := append(p.texts(p.array(request, 2)), "")
+			e.Requests = append(e.Requests, Request{ID: words[0], Outcome: words[1], Tag: words[2]})
 		}
 		page.Entries = append(page.Entries, e)
 	}

@@ -63,7 +63,7 @@ func announce(local *cluster.Cluster) (withdraw func(), err error) {
 func devResolver() kong.Resolver {
 	find := sync.OnceValue(findDev)
 	return kong.ResolverFunc(func(parsed *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-		if !flag.Tag.Has("dev") || isGiven(parsed, flag) || namesACluster(parsed) {
+		if !flag.Tag.Has("dev") || isGiven(parsed, flag) || namesACluster(parsed) || needsNoCluster(parsed) {
 			return nil, nil
 		}
 		if value := find().Flags[flag.Tag.Get("dev")]; value != "" {
@@ -78,6 +78,10 @@ func namesACluster(parsed *kong.Context) bool {
 		tag := flag.Tag.Get("dev")
 		return (tag == "managers" || tag == "addr") && isGiven(parsed, flag)
 	})
+}
+
+func needsNoCluster(parsed *kong.Context) bool {
+	return slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Positional != nil && p.Positional.Tag.Has("offline") })
 }
 
 func isGiven(parsed *kong.Context, flag *kong.Flag) bool {

@@ -19,6 +19,7 @@ type exportCommand struct {
 	Match    string    `verbatim:"" default:"*" placeholder:"PATTERN" help:"Print only the keys that match, as for SCAN, such as '*:wallet'."`
 	To       time.Time `placeholder:"TIME" help:"Use the archive's last cut before this time, such as 2027-01-05T14:00:00Z, and not its newest."`
 	Identity string    `type:"existingfile" placeholder:"FILE" help:"The secret key from age-keygen, for an encrypted backup."`
+	Cursors  string    `env:"-" type:"path" placeholder:"FILE" help:"Write to this file where 'picket feed --cursors' goes on from the export, and leave out the players who have been erased since."`
 	Partial  bool      `help:"Accept a backup that lacks chains, or transfers' outcomes. The exit code is then 3."`
 }
 
@@ -31,8 +32,11 @@ func (c *exportCommand) Run(ctx context.Context) (err error) {
 	if c.Match == "" {
 		return errors.New("--match is empty; leave it out to print every key")
 	}
+	if err := checkCursorsFolder(c.Cursors); err != nil {
+		return err
+	}
 	signal.Ignore(syscall.SIGPIPE) // A reader that leaves early, as head does, must not keep the temporary files from being removed.
-	o := backup.Options{To: c.To, Partial: c.Partial, Parallel: 4, Revived: printErasedSince}
+	o := backup.Options{To: c.To, Partial: c.Partial, Parallel: 4, Revived: printErasedSince, ForFeed: c.Cursors != ""}
 	if o.Identities, err = readKeys(c.Identity, age.ParseIdentities); err != nil {
 		return fmt.Errorf("--identity: %w", err)
 	}
@@ -43,6 +47,9 @@ func (c *exportCommand) Run(ctx context.Context) (err error) {
 	e, err := backup.Export(ctx, o, c.Location, c.Match, os.Stdout)
 	bars.close()
 	if err != nil {
+		return err
+	}
+	if err := saveCursors(c.Cursors, e.Cursors, os.Stdout); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "exported %d keys as of %s\n", e.Keys, instant(e.AsOf))

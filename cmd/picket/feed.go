@@ -17,11 +17,12 @@ import (
 
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/sys/durable"
-	"github.com/tallow-arcade/picket/internal/tools/jsonline"
 )
 
 type feedCommand struct {
+	archiveFeedFlags
 	clientFlags
+	Match   string `env:"PICKET_FEED_MATCH" verbatim:"" default:"*" placeholder:"PATTERN" help:"Print only the changes to keys that match, as for SCAN, and the requests of tags that do."`
 	From    string `env:"PICKET_FEED_FROM" enum:"oldest,newest" default:"oldest" help:"Where to start: at the oldest change that is kept, or after the newest."`
 	Cursors string `type:"path" placeholder:"FILE" help:"Keep each chain's place in this file, and go on from there if it exists."`
 	Once    bool   `help:"Stop once every chain has been read to its end."`
@@ -30,27 +31,31 @@ type feedCommand struct {
 func (c *feedCommand) Help() string {
 	return "Each line is what one chain committed at one instant, and each chain's and each key's lines come in order. With --cursors, a run that follows " +
 		"Ctrl-C or SIGTERM goes on with the very next line. After a crash it repeats about the last second's lines, which have the same chain and cursor. " +
-		"On SIGHUP it reloads --tls-ca."
-}
-
-// feedLine is one line of the output.
-type feedLine struct {
-	Chain    int           `json:"chain"`
-	Cursor   client.Cursor `json:"cursor"`
-	Time     string        `json:"time"`
-	User     word          `json:"user,omitempty"`
-	Requests []feedRequest `json:"requests"`
-	Changes  [][]word      `json:"changes"`
-}
-
-type feedRequest struct {
-	ID      word   `json:"id"`
-	Outcome string `json:"outcome"`
+		"On SIGHUP it reloads --tls-ca. Given an archive, it prints the changes between two of its cuts, and moves the cursors only once it has printed all."
 }
 
 var errCaughtUp = errors.New("every chain has been read to its end")
 
 func (c *feedCommand) Run(ctx context.Context) error {
+	switch {
+	case c.Match == "":
+		return errors.New("--match is empty; leave it out to print every change")
+	case c.Location != "":
+		return c.readArchive(ctx)
+	case !c.Since.IsZero() || !c.Until.IsZero():
+		return errors.New("--since and --until are for an archive; name its folder or bucket, as in: picket feed /backups/week-2 --since TIME")
+	}
+	return c.follow(ctx)
+}
+
+func (c *feedCommand) pattern() string {
+	if c.Match == "*" {
+		return ""
+	}
+	return c.Match
+}
+
+func (c *feedCommand) follow(ctx context.Context) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	store, err := c.dial(ctx)
@@ -70,9 +75,9 @@ func (c *feedCommand) Run(ctx context.Context) error {
 	if err := c.save(cursors, os.Stdout); err != nil { // Or a crash amid the first page would move --from newest.
 		return err
 	}
-	out, caughtUp, saved := bufio.NewWriter(os.Stdout), map[int]bool{}, time.Time{}
+	printer, caughtUp, saved := &feedPrinter{out: bufio.NewWriter(os.Stdout), pattern: c.pattern()}, map[int]bool{}, time.Time{}
 	handle := func(page client.Page) error {
-		if err := printPage(out, page); err != nil {
+		if err := printer.printPage(page); err != nil {
 			return err
 		}
 		for len(cursors) < page.Chains {
@@ -147,14 +152,19 @@ func (c *feedCommand) redial(ctx context.Context, hangups <-chan os.Signal, dial
 }
 
 func (c *feedCommand) start(ctx context.Context, store *client.Client) (cursors []client.Cursor, err error) {
-	stored, err := os.ReadFile(c.Cursors)
-	if errors.Is(err, fs.ErrNotExist) {
+	if cursors, err = readCursors[client.Cursor](c.Cursors); errors.Is(err, fs.ErrNotExist) {
 		return store.Cursors(ctx, client.Cursor(strings.ToUpper(c.From)))
-	} else if err == nil {
+	}
+	return cursors, err
+}
+
+func readCursors[Cursor ~string](path string) (cursors []Cursor, _ error) {
+	stored, err := os.ReadFile(path)
+	if err == nil {
 		err = json.Unmarshal(stored, &cursors)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("cannot read the cursors in %s: %w", c.Cursors, err)
+		return nil, fmt.Errorf("cannot read the cursors in %s: %w", path, err)
 	}
 	return cursors, nil
 }
@@ -182,9 +192,13 @@ type syncable interface {
 	Sync() error
 }
 
-// save syncs the output first, or a power cut could keep the cursors and lose the lines before them.
 func (c *feedCommand) save(cursors []client.Cursor, output syncable) error {
-	if c.Cursors == "" {
+	return saveCursors(c.Cursors, cursors, output)
+}
+
+// saveCursors syncs the output first, or a power cut could keep the cursors and lose the lines before them.
+func saveCursors[Cursor ~string](path string, cursors []Cursor, output syncable) error {
+	if path == "" {
 		return nil
 	}
 	if info, err := output.Stat(); err == nil && info.Mode().IsRegular() {
@@ -193,38 +207,5 @@ func (c *feedCommand) save(cursors []client.Cursor, output syncable) error {
 		}
 	}
 	text, _ := json.MarshalIndent(cursors, "", " ")
-	return durable.ReplaceFile(c.Cursors, append(text, '\n'))
-}
-
-// printPage writes only whole lines, since a pipe takes a write of up to the buffer's size whole or not at all.
-func printPage(out *bufio.Writer, page client.Page) error {
-	for _, e := range page.Entries {
-		line := feedLine{Chain: page.Chain, Cursor: e.Cursor, Time: e.Time.UTC().Format("2006-01-02T15:04:05.000Z"),
-			User: word(e.User), Requests: []feedRequest{}, Changes: [][]word{}}
-		for _, r := range e.Requests {
-			line.Requests = append(line.Requests, feedRequest{word(r.ID), r.Outcome})
-		}
-		for _, change := range e.Changes {
-			line.Changes = append(line.Changes, wordsOf(change))
-		}
-		text, err := json.Marshal(line)
-		if err != nil {
-			return err
-		}
-		if len(text) >= out.Available() {
-			out.Flush() // An error stays, for the last Flush.
-		}
-		out.Write(append(text, '\n'))
-	}
-	return out.Flush()
-}
-
-type word = jsonline.Word
-
-func wordsOf(change client.Change) []word {
-	words := []word{word(change.Command), word(change.Key)}
-	for _, arg := range change.Args {
-		words = append(words, word(arg))
-	}
-	return words
+	return durable.ReplaceFile(path, append(text, '\n'))
 }

@@ -67,7 +67,7 @@ func TestTheFeedWritesOnlyWholeLines(t *testing.T) {
 	for size := 0; size < 6000; size += 100 {
 		page.Entries = append(page.Entries, client.Entry{Changes: []client.Change{{Command: "DEL", Key: strings.Repeat("k", size)}}})
 	}
-	if err := printPage(bufio.NewWriter(wholeLines{t}), page); err != nil {
+	if err := (&feedPrinter{out: bufio.NewWriter(wholeLines{t})}).printPage(page); err != nil {
 		t.Error(err)
 	}
 }

@@ -34,7 +34,7 @@ const maxMergedBytes = 64 << 10
 // add shows an Op, unless it is only the store's own bookkeeping.
 func (l *changeList) add(op kv.Op) {
 	if op.Key[0] == kv.SpaceIDList && op.Kind == kv.Clear {
-		l.command("TAGERASE", slices.Concat([]byte("{"), op.Key[1:], []byte("}")))
+		l.command("TAGERASE", inBraces(op.Key[1:]))
 	}
 	if op.Key[0] != kv.SpaceData {
 		return

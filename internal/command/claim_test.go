@@ -109,7 +109,7 @@ func TestTheFeedShowsEachUseOfAnIDOnce(t *testing.T) {
 		want("TXN {a} ID 2 INCR {a}w", "*[:1]")
 		first := requestsIn(d.effects)
 		want("TXN {b} ID 2 INCR {b}w 2 INCR {c}w", "*[:1 :1]")
-		if later := requestsIn(d.effects); len(first) != 1 || fmt.Sprint(later) != fmt.Sprint(first) {
+		if later := requestsIn(d.effects); len(first) != 1 || len(later) != 1 || fmt.Sprint(later[0].id, later[0].outcome) != fmt.Sprint(first[0].id, first[0].outcome) {
 			t.Errorf("the feed has %q, and then %q", first, later)
 		}
 	})

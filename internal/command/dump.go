@@ -75,8 +75,13 @@ func (g *goods) credit() [][]byte {
 
 // ExportKey passes use the words of each command that TAGEXPORT would give for a kv key. They are valid until it returns.
 func ExportKey(state kv.Reader, key []byte, use func(words [][]byte)) {
+	(&execution{state: state}).export([][]byte{key}, nil, inWords(use))
+}
+
+// inWords returns a changeList's afterEach, which passes use each command's words.
+func inWords(use func(words [][]byte)) func(encoded []byte) []byte {
 	var words [][]byte
-	(&execution{state: state}).export([][]byte{key}, nil, func(encoded []byte) []byte {
+	return func(encoded []byte) []byte {
 		_, rest, _ := bytes.Cut(encoded, []byte("\r\n"))
 		for words = words[:0]; len(rest) > 0; {
 			header, body, _ := bytes.Cut(rest, []byte("\r\n"))
@@ -85,5 +90,5 @@ func ExportKey(state kv.Reader, key []byte, use func(words [][]byte)) {
 		}
 		use(words)
 		return encoded[:0]
-	})
+	}
 }

@@ -49,6 +49,7 @@ type Feed struct {
 	count      int
 	raw, moves bool
 	users      bool
+	tags       bool
 	nextMove   bool
 	details    bool
 	keys       *acl.Keys // that the reader may see
@@ -61,7 +62,7 @@ func FeedStamp(cluster string, id view.ChainID) uint32 {
 	return uint32(xxhash.Sum64(binary.BigEndian.AppendUint16([]byte(cluster), uint16(id))))
 }
 
-// ParseFeed parses what follows the name in: PICKET FEED chain OLDEST|NEWEST|cursor [COUNT n] [MOVES] [NEXTMOVE [DETAILS]] [RAW] [USERS] [KEYS patterns]
+// ParseFeed parses what follows the name in: PICKET FEED chain OLDEST|NEWEST|cursor [COUNT n] [MOVES] [NEXTMOVE [DETAILS]] [RAW] [USERS] [TAGS] [KEYS patterns]
 // There must be at least the first two words.
 func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 	id, ok := parseInt(args[0])
@@ -98,6 +99,8 @@ func ParseFeed(args [][]byte, cluster view.Settings) (Feed, error) {
 			f.details = true
 		case Is(options[0], "users"):
 			f.users = true
+		case Is(options[0], "tags"):
+			f.tags = true
 		case Is(options[0], "keys") && len(options) > 1 && len(options[1]) <= acl.MaxRules && f.keys == nil:
 			options = options[1:]
 			var err error
@@ -129,8 +132,11 @@ func FeedOf(keys *acl.Keys, args [][]byte) [][]byte {
 	return slices.Concat(args[:2], [][]byte{[]byte("keys"), []byte(keys.String())}, args[2:])
 }
 
-func (f Feed) cursor(at view.Position) string {
-	return fmt.Sprintf("%d-%d-%08x", at.View, at.Seq, f.stamp)
+func (f Feed) cursor(at view.Position) string { return FeedCursor(at, f.stamp) }
+
+// FeedCursor returns the cursor just after an entry. It takes the chain's FeedStamp.
+func FeedCursor(at view.Position, stamp uint32) string {
+	return fmt.Sprintf("%d-%d-%08x", at.View, at.Seq, stamp)
 }
 
 // CursorPosition returns the position that a cursor starts with.
@@ -206,6 +212,12 @@ func (f Feed) appendEntry(out []byte, e kv.Entry) (_ []byte, any bool) {
 		by = signature(shown.Signature())
 	}
 	requests := requestsIn(shown)
+	if f.tags && len(requests) > 0 {
+		owners := ownersIn(shown)
+		for i, r := range requests {
+			requests[i].tag = owners.of(r)
+		}
+	}
 	if f.keys != nil {
 		var whole bool
 		shown, whole = readableChanges(shown, f.keys)
@@ -213,14 +225,20 @@ func (f Feed) appendEntry(out []byte, e kv.Entry) (_ []byte, any bool) {
 			if !whole {
 				requests = nil
 			}
-			for i := range requests {
-				requests[i].outcome, _ = cutEvidence(requests[i].outcome)
+			for i, r := range requests {
+				requests[i].outcome, _ = cutEvidence(r.outcome)
+				if !f.keys.Allow(r.tag, acl.Read) && (view.TagOf(r.tag) == nil || !f.keys.MayReadInTag(view.TagOf(r.tag))) {
+					requests[i].tag = nil // It is the home of another tenant's transfer.
+				}
 			}
 		}
 	}
 	out = AppendArray(out, len(requests))
 	for _, r := range requests {
-		out = AppendBulk(AppendBulk(AppendArray(out, 2), r.id), r.outcome)
+		out = AppendBulk(AppendBulk(AppendArray(out, 2+int(boolean(f.tags).number)), r.id), r.outcome)
+		if f.tags {
+			out = AppendBulk(out, r.tag)
+		}
 	}
 	changes := changeList{out: out}
 	inReplayOrder(shown, changes.add)
@@ -250,7 +268,11 @@ func readableChanges(effects kv.Batch, keys *acl.Keys) (readable kv.Batch, whole
 }
 
 // request is a request ID, and what an entry made of it: OK, an error, or the state of a transfer.
-type request struct{ id, outcome []byte }
+type request struct {
+	id, outcome []byte
+	receipt     receipt // nil for a stage of a transfer that leaves none under the ID
+	tag         []byte  // left to the caller: see entryOwners
+}
 
 // noteSpelling follows a receipt, whose key has only the bytes of a UUIDv7. If that was sent with capitals,
 // it puts its text in the entry for the feed, as the removal of something that was never there.
@@ -281,7 +303,7 @@ func requestsIn(effects kv.Batch) (requests []request) {
 			requests[len(requests)-1].id = op.Field
 		case bytes.Equal(op.Key, partNoteKey):
 			words := unpackWords(op.Field)
-			return []request{{words[0], words[1]}}
+			return []request{{id: words[0], outcome: words[1]}}
 		case op.Kind != kv.Put:
 		case op.Key[0] == kv.SpaceTombstone: // The receipts before it are old ones, which an erasure has rewritten.
 			requests = nil
@@ -289,9 +311,9 @@ func requestsIn(effects kv.Batch) (requests []request) {
 			return []request{deliveryIn(op.Value)} // A delivery's receipt is under no client's ID.
 		case !isReceipt(op):
 		case op.Key[0] == kv.SpaceReceipt && !stored.isEmptied():
-			requests = append(requests, request{op.Key[receiptPrefixLen:], stored.summary()})
+			requests = append(requests, request{id: op.Key[receiptPrefixLen:], outcome: stored.summary(), receipt: stored})
 		case op.Key[0] == kv.SpaceTimed:
-			requests = append(requests, request{[]byte(uuid.UUID(op.Key[1:]).String()), stored.summary()})
+			requests = append(requests, request{id: []byte(uuid.UUID(op.Key[1:]).String()), outcome: stored.summary(), receipt: stored})
 		}
 	}
 	return requests
@@ -301,9 +323,9 @@ func requestsIn(effects kv.Batch) (requests []request) {
 func deliveryIn(inboxed []byte) request {
 	outcome, id := unpack(inboxed)
 	if outcome.is(outcomeDone) {
-		return request{id, []byte("DELIVERED")}
+		return request{id: id, outcome: []byte("DELIVERED")}
 	}
-	return request{id, append([]byte("UNDELIVERED "), outcome.text...)}
+	return request{id: id, outcome: append([]byte("UNDELIVERED "), outcome.text...)}
 }
 
 func (r receipt) summary() []byte {

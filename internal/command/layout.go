@@ -55,6 +55,7 @@ import (
 //	'c' 'N'                       (empty)               what has been added to that count while it was lost
 //	'c' 's'                       a UUIDv7's text       never stored: see noteSpelling
 //	'c' 's' 'p'                   an ID and a word      never stored: see notePart
+//	'c' 's' 't'                   a tag, or a key       never stored: see noteTag
 //	'c' 's' 'w'                   a parcel's words      never stored: see noteSale
 //	'c' 'd'                       digest, owner(8)      never stored: its removal gives those of a delivery which leaves no copy
 //	'c' 'u'                       (empty)               never stored: its removal marks a refund that leaves no receipt
@@ -96,6 +97,7 @@ var (
 	refundKey      = []byte{kv.SpaceChain, 'u'}
 	partNoteKey    = []byte{kv.SpaceChain, 's', 'p'}
 	saleNoteKey    = []byte{kv.SpaceChain, 's', 'w'}
+	tagNoteKey     = []byte{kv.SpaceChain, 's', 't'}
 	outboxKey      = []byte{kv.SpaceChain, 'o'}
 	restorationKey = []byte{kv.SpaceChain, 'r'}
 	sizeKey        = []byte{kv.SpaceChain, 'n'}

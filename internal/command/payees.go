@@ -96,6 +96,7 @@ func (t *transfer) assignParts() error {
 
 // notePart gives the feed its word for a stage that only a transfer with payees has, so that no word comes twice under one ID.
 func (x *execution) notePart(t *transfer, stage string) {
+	x.noteHome(t.args[0])
 	x.draft.add(kv.Op{Kind: kv.Delete, Key: partNoteKey, Field: packWords(nil, [][]byte{t.args[1], fmt.Appendf(nil, "%s %d", stage, t.index)})})
 }
 

@@ -85,6 +85,7 @@ func (x *execution) take(t *transfer) result {
 }
 
 func (x *execution) putOutcome(t *transfer, field []byte, outcome result) receipt {
+	x.noteTag(t.args[0])
 	if _, explained := cutEvidence(outcome.text); explained {
 		return x.keepExplained(t, field, outcome)
 	}
@@ -220,6 +221,7 @@ func (x *execution) deliver(t *transfer) result {
 		inbox, copyKey := route.key(partOutcomes), t.copyKey()
 		outcome = first.pack(nil)
 		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: t.deliveryID(), Value: slices.Concat(outcome, t.args[1])}) // The feed shows the request ID.
+		x.noteHome(t.args[0])
 		if t.label != (label{}) {
 			x.draft.add(kv.Op{Kind: kv.Put, Key: route.key(partLabels), Field: t.deliveryID(), Value: t.label.pack()})
 		}

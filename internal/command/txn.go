@@ -154,6 +154,7 @@ func (x *execution) runTxn(t *txn, p Protocol, out []byte) []byte {
 		x.keepScope(t.receiptKey, u, x.user.Keys())
 		x.noteSpelling(t.receiptKey, t.id)
 		x.listReceipt(t)
+		x.noteTag(t.routingKey)
 	} else if err := x.inPlaceOfReply(t, u); err != nil {
 		return AppendError(out, err.Error())
 	}

@@ -195,7 +195,7 @@ func (s *Session) feedFrom(node string, args [][]byte) (page encoded, refusal er
 		return nil, command.ErrBadCursor
 	case bytes.HasPrefix(reply, []byte("-RESHARDED")):
 		return nil, command.ErrResharded
-	case bytes.HasPrefix(reply, []byte("-"+errSyntax.Error())) && slices.ContainsFunc(args, func(arg []byte) bool { return command.Is(arg, "nextmove") }):
+	case bytes.HasPrefix(reply, []byte("-"+errSyntax.Error())) && slices.ContainsFunc(args, func(arg []byte) bool { return command.Is(arg, "nextmove") || command.Is(arg, "tags") }):
 		return nil, errSyntax // A member of the last release, amid a rolling upgrade.
 	case bytes.HasPrefix(reply, []byte("-FELLOFF")):
 		return nil, command.ErrFellOff

@@ -47,6 +47,8 @@ type Options struct {
 	Identities []age.Identity
 	// To has a restore use the last cut before that time, and not the newest.
 	To time.Time
+	// ForFeed has an export or a feed work out the cursors from which a feed goes on. An export then leaves out the players who were erased later.
+	ForFeed bool
 	// DryRun has the restore of one chain or tag change nothing.
 	DryRun bool
 	// StartOver lets the restore of a lost chain take the place of an unfinished one from another backup.

@@ -215,7 +215,7 @@ func (f *follower) storeChanges(ctx context.Context, id view.ChainID, files *fol
 	}
 	taken := map[string]bool{}
 	return f.readChanges(ctx, id, files.end(), to, func(entries *snapshot.Reader) (err error) {
-		file := File{From: files.end(), FromStart: files.end() == view.Position{}, Position: entries.Position}
+		file := File{From: files.end(), FromStart: files.end() == view.Position{}, Position: entries.Position, NoErasure: true}
 		for taken[changesName(id, file)] {
 			file.Try++
 		}
@@ -223,7 +223,8 @@ func (f *follower) storeChanges(ctx context.Context, id view.ChainID, files *fol
 		file.Content, err = f.storage.putStream(ctx, changesName(id, file), f.Recipients, func(w io.Writer) error {
 			return f.copyStream(ctx, w, entries, func(effects kv.Batch) kv.Batch {
 				tenure.note(effects)
-				files.mayHaveErased = files.mayHaveErased || command.ErasureIn(effects) != nil || kv.IsMoveStep(effects)
+				file.NoErasure = file.NoErasure && command.ErasureIn(effects) == nil
+				files.mayHaveErased = files.mayHaveErased || !file.NoErasure || kv.IsMoveStep(effects)
 				return effects
 			})
 		})

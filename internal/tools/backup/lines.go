@@ -28,6 +28,8 @@ type Exported struct {
 	Transfers int
 	// Gaps say why a total may be short, or the cut not the newest.
 	Gaps []error
+	// Cursors say where the feed goes on, if Options.ForFeed is set.
+	Cursors []string
 }
 
 // exporter puts one chain at a time together on disk, and prints it.
@@ -35,6 +37,7 @@ type exporter struct {
 	Exported
 	source  *source
 	pattern []byte
+	erased  erasures
 	bytes   int64 // of the files that it goes through
 	dir     string
 	lines   jsonline.Writer
@@ -57,8 +60,13 @@ func Export(ctx context.Context, options Options, location, pattern string, out 
 	} else if len(e.Gaps) > 0 && !options.Partial {
 		return nil, fmt.Errorf("%w; give --partial to export what there is", errors.Join(e.Gaps...))
 	}
-	if options.Revived != nil {
+	if options.ForFeed {
+		err = e.prepareForFeed(ctx, options)
+	} else if options.Revived != nil {
 		options.Revived(s.erasedLater(ctx, options))
+	}
+	if err != nil {
+		return nil, err
 	}
 
 	for _, share := range s.layout() {
@@ -77,6 +85,19 @@ func Export(ctx context.Context, options Options, location, pattern string, out 
 		return nil, fmt.Errorf("%w; the output is incomplete", err)
 	}
 	return &e.Exported, cmp.Or(e.lines.Finish(), buffered.Flush())
+}
+
+// prepareForFeed finds the cursors, and the players whom the archive's feed would leave out too.
+func (e *exporter) prepareForFeed(ctx context.Context, options Options) (err error) {
+	if e.Cursors, err = e.source.cursors(ctx); err != nil {
+		return err
+	}
+	later, _, unread := e.source.laterFiles(ctx)
+	e.erased = erasures{}
+	if unread = errors.Join(unread, e.erased.find(ctx, e.source, options, "finding erasures", later)); unread != nil && options.Revived != nil {
+		options.Revived(nil, unread)
+	}
+	return ctx.Err()
 }
 
 // survey returns the transfers that are under way, and notes what the backup lacks.
@@ -165,7 +186,7 @@ func (e *exporter) fill(ctx context.Context, options Options, state *scratch.Sta
 
 func (e *exporter) matches(name []byte) bool {
 	matched, _ := glob.Match(e.pattern, name)
-	return matched
+	return matched && !e.erased.hides(string(name))
 }
 
 func (e *exporter) now() kv.Timestamp { return kv.Timestamp(e.AsOf.UnixMilli()) }

@@ -78,6 +78,8 @@ type File struct {
 	FromStart bool `json:"from_start,omitempty"`
 	// Try counts the files with the same ends that were there before it, such as a killed archive leaves. In a later snapshot it is a time.
 	Try int `json:"try,omitempty"`
+	// NoErasure says that none of the changes erases a player, so that a search for those can pass over them. Earlier releases do not say.
+	NoErasure bool `json:"no_erasure,omitempty"`
 	Content
 }
 

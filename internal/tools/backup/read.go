@@ -143,18 +143,10 @@ func openSourceWithin(ctx context.Context, options Options, location string, cut
 			s.ranOut = false
 			return false, nil
 		}
-		for id := range cut.Snapshots {
-			if int(id) < len(s.Chains) {
-				s.replaced[id] = append(s.replaced[id], s.Chains[id].files()...)
-			}
-		}
-		if err := s.extend(cut); err != nil {
+		if err := s.add(cut); err != nil {
 			return false, err
 		}
-		s.cuts, s.nextRound, s.newest, sound = s.cuts+1, cut.NextRound, cut.Changes, cut.At
-		if s.Layout != nil && !slices.Equal(s.Layout, s.layouts[len(s.layouts)-1]) {
-			s.layouts = append(s.layouts, s.Layout)
-		}
+		sound = cut.At
 		s.ranOut = wantsMore()
 		return s.ranOut, nil
 	})
@@ -164,6 +156,23 @@ func openSourceWithin(ctx context.Context, options Options, location string, cut
 		return nil, fmt.Errorf("%w; the cuts before that can be had with --to %s", err, formatTime(sound))
 	}
 	return s, nil
+}
+
+// add takes the source on to the archive's next cut.
+func (s *source) add(cut Cut) error {
+	for id := range cut.Snapshots {
+		if int(id) < len(s.Chains) {
+			s.replaced[id] = append(s.replaced[id], s.Chains[id].files()...)
+		}
+	}
+	if err := s.extend(cut); err != nil {
+		return err
+	}
+	s.cuts, s.nextRound, s.newest = s.cuts+1, cut.NextRound, cut.Changes
+	if s.Layout != nil && !slices.Equal(s.Layout, s.layouts[len(s.layouts)-1]) {
+		s.layouts = append(s.layouts, s.Layout)
+	}
+	return nil
 }
 
 func (s *source) close() { s.storage.Close() }
