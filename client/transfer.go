@@ -17,6 +17,10 @@ import (
 //
 // It may also give from its home to up to 8 further tags, such as the house's. Those only receive, and cannot refuse.
 //
+// It need give nothing. Its other half then runs once for the home's request ID, as a receipt's refund must:
+//
+//	client.NewTransferWithID("{receipt:77}", "refund").Do("DECRBY", "{p:42}:wallet", "500")
+//
 // Each method adds a step and returns the Transfer.
 type Transfer struct {
 	home  string
@@ -87,6 +91,19 @@ func (t *Transfer) Require(c Condition) *Transfer {
 // Do adds a write to the other half. At home and for a further payee only XADD is allowed, which runs once the Transfer is done.
 func (t *Transfer) Do(command, key string, args ...string) *Transfer {
 	t.steps.Do(command, key, args...)
+	return t
+}
+
+// Eval adds a Lua script to the other half, which must have all of its keys. It runs once, and what it returns is dropped.
+// An error from it refuses the whole Transfer.
+func (t *Transfer) Eval(source string, keys []string, args ...string) *Transfer {
+	t.steps.Eval(source, keys, args...)
+	return t
+}
+
+// FCall is Eval for a function. It runs as its library was when the Transfer began.
+func (t *Transfer) FCall(function string, keys []string, args ...string) *Transfer {
+	t.steps.FCall(function, keys, args...)
 	return t
 }
 

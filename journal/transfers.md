@@ -94,3 +94,23 @@ A transfer changes about a dozen keys on each of five replicas: wallets, the out
 **A shallower pipeline lost.** I expected a third of the write window to shrink the outboxes, and so the cost. It gave 29,800 a second at 635 µs, against 38,600 at 573, on a busy host.
 
 **Several deliveries or settlements in one entry** were not built. Among 400 chains, each has 125 transfers a second at the aim, which is under one for each group commit (reasoned). Their packets and syncs are shared already.
+
+## No give, and scripts away
+
+**The problem.** A new user needed four tries for a chargeback. A receipt needs a tag of its own, and so a transfer, but a transfer needed a give, and `GIVE` is refused once
+the coins are spent. What worked was to mint a dummy coin at the player and give it back. A receipt could not extend a pass at all, since that takes a script.
+
+**Decision.** Both rules are lifted from format 11, with no new command. Nothing here was measured; all of it is reasoned, and `transfer_script_test.go` shows each case.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where does the code come from? | The parcel has it, as of the take, within the same 64 KiB | Looking it up at the delivery. A flush or a deleted library would refund a paid receipt, a new library would change a pending transfer, and a restore or an export would need the catalogue |
+| Whose rights? | The parcel has the user's rules, if it has a script | The away node's users file, which differs during a reload, and may have lost the user. Key patterns alone, which the parcel had already, would let a script run a barred command |
+| What is a repeat? | The digest has a script's SHA-1 and a function's name | A TXN's digest and fingerprint. That pair exists only because TXNs were released with the source in their digest |
+| The script's reply | Dropped | Keeping it. It would be one player's data under another's tag, where no erasure finds it. An error is kept, and cut to 512 bytes, since a settlement cannot fail |
+
+**A trap.** A repeat is known by its slot, its ID and the digest of its steps. Gives always name the home, but other steps need not. So `refund` with the same steps from two receipts
+that share a slot would have been one request, and the second refund lost. With no give, the digest has the home's tag too.
+
+**What it costs.** Each transfer logs its whole library at home, once more for each further payee, and sends it away. A library of over 64 KiB cannot be called.
+A restore that must run a lost away half again runs its script again, which may draw other random numbers.

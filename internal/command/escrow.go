@@ -53,7 +53,9 @@ func (x *execution) runAway(t *transfer) error {
 	if t.index > 0 {
 		return x.pay(t)
 	}
+	x.user = t.scriptUser
 	err := x.runLegs(t.away.legs)
+	x.user = nil
 	switch held, is := err.(heldBack); {
 	case x.needsClock && t.mayGiveUp && t.patient: // The courier limits this wait as it does that for goods.
 		return ErrInEscrow

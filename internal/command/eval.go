@@ -9,7 +9,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/command/script"
 )
 
-// A script is a command like any other, so it may stand alone, be queued in a MULTI, or be a step of a TXN.
+// A script is a command like any other, so it may stand alone, be queued in a MULTI, or be a step of a TXN or a TRANSFER.
 // Only the head runs one that writes, and replicas get its effects. So it need not be deterministic.
 
 //lint:file-ignore ST1005 The texts are Redis's.
@@ -89,9 +89,9 @@ func (r *Request) HasScript() bool { return r.hasScript }
 
 var evalName, evalReadOnlyName = []byte("EVAL"), []byte("EVAL_RO")
 
-// LacksSource reports whether the request is an EVALSHA, or a TXN with one. As it is, it cannot run, but a repeat can get its reply.
+// LacksSource reports whether the request is an EVALSHA, or a TXN or TRANSFER with one. As it is, it cannot run, but a repeat can get its reply.
 func (r *Request) LacksSource() bool {
-	return r.plain.spec != nil && r.plain.names == bySHA || r.isTxn() && r.txn.lacksSource
+	return r.plain.spec != nil && r.plain.names == bySHA || r.isTxn() && r.txn.lacksSource || r.IsTransfer() && r.asTransfer().lacksScript()
 }
 
 // WithSources turns each EVALSHA of a request into an EVAL, in place. It is for one that LacksSource.
@@ -127,10 +127,12 @@ func WithSources(words [][]byte, find func(sha []byte) ([]byte, bool)) error {
 	return replace(words)
 }
 
-// stepWords returns the end of a TXN that holds its steps, and nothing of any other request.
+// stepWords returns the end of a TXN or a TRANSFER that holds its steps, and nothing of any other request.
 func stepWords(words [][]byte) [][]byte {
 	switch {
-	case Is(words[0], "txn"):
+	case Is(words[0], "transfer") && Is(words[3], "nowait"):
+		return words[4:]
+	case Is(words[0], "txn"), Is(words[0], "transfer"):
 		return words[3:]
 	case isFcallTxn(lookup(words[0]), words):
 		return words[5:]
@@ -142,7 +144,7 @@ func eval(x *execution, c call, p Protocol, out []byte) []byte {
 	return x.emit(x.runScript(c, ""), p, out)
 }
 
-// runScript returns a reply that is valid until the next script runs. The carrier is "txn" if the script is a step.
+// runScript returns a reply that is valid until the next script runs. The carrier is "txn" or "transfer" if the script is a step.
 func (x *execution) runScript(c call, carrier string) result {
 	if x.fail(c.unrunnable()); x.err != nil {
 		return null

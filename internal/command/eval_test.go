@@ -67,7 +67,7 @@ func TestTheKeysAndCommandsThatAScriptMayUse(t *testing.T) {
 	d.gives(`*["1798000000" "123000"]`, evalOf("return redis.call('time')")...)
 	d.gives("-ERR Number of keys can't be greater...", "EVAL", "return 1", "2", "a")
 	d.gives("-ERR Number of keys can't be negative", "EVAL", "return 1", "-1")
-	d.gives("-ERR 'eval' cannot be a step of a TRANSFER...", "TRANSFER", "{t}", "id", "4", "GIVE", "{t}n", "{u}n", "1", "4", "EVAL", "return 1", "1", "{u}n")
+	d.gives("-ERR a TRANSFER's script needs a key...", "TRANSFER", "{t}", "id", "4", "GIVE", "{t}n", "{u}n", "1", "4", "EVAL", "return 1", "1", "{t}n")
 	d.gives("-ERR 'get' cannot be a step of a TRANSFER...", "TRANSFER", "{t}", "id", "4", "GIVE", "{t}n", "{u}n", "1", "2", "GET", "{u}n")
 }
 

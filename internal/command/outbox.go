@@ -36,7 +36,7 @@ func serialIn(b []byte) Serial {
 // post puts each part of a transfer in the outbox.
 func (x *execution) post(t *transfer) {
 	number := max(LastSerial(x.state)+1, Serial(max(x.now(), 0))<<serialCounterBits)
-	t.signature = scopedSignature(x.user)
+	t.sender = t.senderFor(x.user)
 	for i := range 1 + len(t.payees) {
 		one := t.only(part{index: i})
 		x.putParcel(one, number+Serial(i))
@@ -46,7 +46,7 @@ func (x *execution) post(t *transfer) {
 
 func (x *execution) putParcel(t *transfer, number Serial) {
 	x.draft.add(kv.Op{Kind: kv.Put, Key: outboxKey, Value: number.field()})
-	x.storeParcel(number, t.away.slot, t.part.insertIn(t.signature.insertIn(t.args)))
+	x.storeParcel(number, t.away.slot, t.part.insertIn(t.sender.insertIn(t.args)))
 	if len(t.payees) > 0 {
 		x.draft.add(kv.Op{Kind: kv.Put, Key: escrowKey, Field: familyOf(t.args).field(t.index), Value: number.field()})
 	}
@@ -173,6 +173,7 @@ func (r *Request) parseDeliver(args [][]byte) error {
 	t.origin, t.floor, t.number, t.internal = view.ChainID(origin), serialIn(args[1]), serialIn(args[2]), true
 	t.patient, t.mayGiveUp = patient, true
 	t.label, _ = cutLabel(args[2][serialSize:])
+	t.scriptUser = t.sender.user()
 	r.stage(t, (*execution).deliver, &t.away)
 	return nil
 }

@@ -114,13 +114,13 @@ func (t *transfer) only(p part) *transfer {
 	return &one
 }
 
-// ownSteps returns the words of the steps that are this part's.
+// ownSteps returns the words of the steps that are this part's, as a client could send them.
 func (t *transfer) ownSteps() (own [][]byte) {
 	legs := slices.Concat(t.home.legs, t.away.legs)
 	for number, words := 1, t.args[2:]; len(words) > 0; number++ {
 		step, rest, _ := cutStep(words)
 		if slices.ContainsFunc(legs, func(l leg) bool { return l.number == number }) {
-			own = append(own, words[:1+len(step)]...)
+			own = append(own, withoutLibrary(words[:1+len(step)])...)
 		}
 		words = rest
 	}
@@ -192,7 +192,7 @@ func (x *execution) endPart(t *transfer) (verdict result, last bool) {
 	}
 	for i, h := range t.payees {
 		if number := parts.serial(x.state, i+1); number != 0 { // A restore may have settled it first.
-			x.storeParcel(number, h.slot, part{index: i + 1, verdict: t.outcome}.insertIn(t.signature.insertIn(t.args)))
+			x.storeParcel(number, h.slot, part{index: i + 1, verdict: t.outcome}.insertIn(t.sender.insertIn(t.args)))
 			if t.outcome.is(outcomeDone) {
 				x.releaseShare(t, i+1, number)
 			}

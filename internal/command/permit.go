@@ -115,7 +115,7 @@ func (t *txn) permit(user *acl.User, sent [][]byte) error {
 }
 
 // permit checks both halves, and the payees. Once the goods are taken, the transfer ends whatever becomes of its user.
-func (t *transfer) permit(user *acl.User, _ [][]byte) error {
+func (t *transfer) permit(user *acl.User, sent [][]byte) error {
 	err := cmp.Or(user.Permit("", "transfer"), permitKey(user, t.routingKey, acl.Write))
 	paid := slices.Clip(t.home.legs)
 	for _, h := range t.payees {
@@ -123,7 +123,7 @@ func (t *transfer) permit(user *acl.User, _ [][]byte) error {
 	}
 	for _, legs := range [...][]leg{paid, t.away.legs} {
 		for i := 0; err == nil && i < len(legs); i++ {
-			err = legs[i].permit(user)
+			err = legs[i].permit(user, sent)
 		}
 	}
 	for i := 0; err == nil && i < len(paid); i++ {
@@ -151,8 +151,14 @@ func (l *leg) permitUnclaimed(keys *acl.Keys) error {
 	return nil
 }
 
-func (l *leg) permit(user *acl.User) error {
-	if l.goods == nil {
+func (l *leg) permit(user *acl.User, sent [][]byte) error {
+	if l.step.isScript() {
+		words := stepWords(sent)
+		for range l.number - 1 {
+			_, words, _ = cutStep(words)
+		}
+		return l.step.permit(user, "transfer", l.step.sentAs(words[1]))
+	} else if l.goods == nil {
 		return l.step.permit(user, "transfer", l.step.name)
 	}
 	access, entering := acl.Needs(l.goods.name)

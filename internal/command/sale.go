@@ -107,7 +107,7 @@ func (p Parcel) IsForPayee() bool {
 // Family is the same for all the parts of one transfer, under any serials.
 func (p Parcel) Family() string {
 	_, signed := cutPart(p.args)
-	_, args := cutSignature(signed)
+	_, args := cutSender(signed)
 	return string(familyOf(args))
 }
 
@@ -117,16 +117,20 @@ func IsDone(outcome []byte) bool { return bytes.Equal(outcome, outcomeDone.pack(
 // Rehearsal runs away halves on a copy of their keys, so that a restore knows beforehand which of them can still be done.
 type Rehearsal struct {
 	keys  map[string]bool
+	tags  map[string]bool // those of scripts' keys, all of which they may use
 	state *kv.Memory
 }
 
 // NewRehearsal returns one that has no rows yet.
 func NewRehearsal(parcels []Parcel) *Rehearsal {
-	r := &Rehearsal{map[string]bool{string(outboxKey): true, string(labelsKey): true, string(escrowKey): true}, kv.NewMemory()}
+	r := &Rehearsal{map[string]bool{string(outboxKey): true, string(labelsKey): true, string(escrowKey): true}, map[string]bool{}, kv.NewMemory()}
 	for _, p := range parcels {
 		if t, err := newTransfer(p.args); err == nil {
 			for _, key := range t.away.keys {
 				r.keys[string(key)] = true
+				if tag := tagOf(key).name; tag != nil && t.away.hasScript {
+					r.tags[string(tag)] = true
+				}
 			}
 		}
 	}
@@ -137,7 +141,7 @@ func NewRehearsal(parcels []Parcel) *Rehearsal {
 func (r *Rehearsal) Apply(effects kv.Batch) {
 	var kept kv.Batch
 	for op := range effects.Ops() {
-		if r.keys[string(op.Key)] {
+		if r.keys[string(op.Key)] || op.Key[0] == kv.SpaceData && r.tags[string(view.TagOf(op.Key[keyPrefixLen:]))] {
 			kept.Add(op)
 		}
 	}

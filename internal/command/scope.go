@@ -112,19 +112,30 @@ func (s signature) ifScoped() []byte {
 	return []byte(s)
 }
 
-// signatureMark starts a word between a parcel's request ID and its steps, which carries the signature to the later stages.
-const signatureMark = "@"
-
-func (s signature) insertIn(args [][]byte) [][]byte {
-	if s == "" {
-		return args
-	}
-	return slices.Concat(args[:2], [][]byte{[]byte(signatureMark + s)}, args[2:])
+// sender is what a transfer's later stages know of its user.
+type sender struct {
+	signature signature
+	rules     string // as acl.Parse takes them; empty unless a script has to be checked against them
 }
 
-func cutSignature(args [][]byte) (signature, [][]byte) {
-	if len(args) < 3 || len(args[2]) == 0 || args[2][0] != signatureMark[0] {
-		return "", args
+// senderMark starts a word between a parcel's request ID and its steps. The word has the signature, and any rules on a second line.
+const senderMark = "@"
+
+func (s sender) insertIn(args [][]byte) [][]byte {
+	if s == (sender{}) {
+		return args
 	}
-	return signature(args[2][1:]), slices.Concat(args[:2], args[3:])
+	word := []byte(senderMark + s.signature)
+	if s.rules != "" {
+		word = append(append(word, '\n'), s.rules...)
+	}
+	return slices.Concat(args[:2], [][]byte{word}, args[2:])
+}
+
+func cutSender(args [][]byte) (sender, [][]byte) {
+	if len(args) < 3 || len(args[2]) == 0 || args[2][0] != senderMark[0] {
+		return sender{}, args
+	}
+	signed, rules, _ := strings.Cut(string(args[2][1:]), "\n")
+	return sender{signature(signed), rules}, slices.Concat(args[:2], args[3:])
 }

@@ -53,6 +53,9 @@ func (x *execution) take(t *transfer) result {
 	}
 	u := x.lookUp(&t.claim)
 	stored, known := u.receipt, u.receipt != nil
+	if err := t.cannotBegin(x.turn.Format); !known && err != nil {
+		return failure(OfAttempt(err))
+	}
 	if !known {
 		outcome := x.runHalf(func() error { return x.explained(t, waitIfHeld(x.takeAtHome(t))) }, outcomePending)
 		if outcome.is(failure(ErrInEscrow)) { // That passes, so it must not spend the ID.
@@ -80,6 +83,9 @@ func (x *execution) take(t *transfer) result {
 		t.found = ended
 	} else if t.found = stillPending; t.waits {
 		return failure(ErrStillPending)
+	}
+	if outcome.kind == resultError && t.away.hasScript && x.hides(t.receiptKey, u) && known {
+		return failure(errHiddenRefusal)
 	}
 	return x.shown(t, outcome)
 }
@@ -163,7 +169,9 @@ func (x *execution) runLegs(legs []leg) error {
 
 func (x *execution) runLeg(l *leg) error {
 	g := l.goods
-	if g == nil {
+	if l.step.isScript() {
+		return x.runAwayScript(l)
+	} else if g == nil {
 		x.outcome = x.outcome[:0] // Steps' replies are not kept.
 		return x.runStep(l.number, &l.step)
 	}

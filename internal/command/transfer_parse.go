@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallow-arcade/picket/internal/command/acl"
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
@@ -21,7 +22,7 @@ const (
 var (
 	errTransferTooLarge = errors.New("ERR a TRANSFER has at most 64 steps and 64 KiB")
 	errNoHomeTag        = errors.New("ERR a TRANSFER's key needs a {hash tag}")
-	errNothingGiven     = errors.New("ERR a TRANSFER needs a GIVE, HGIVE, SGIVE or HMOVE step")
+	errNothingAway      = errors.New("ERR a TRANSFER needs a step on a key with another hash tag than its own; within one tag, use TXN")
 	errGiveSides        = errors.New("ERR exactly one of the two keys must have the hash tag of the TRANSFER's key; within one tag, use TXN")
 	errGiveAmount       = errors.New("ERR the amount must be a positive integer")
 	errHomeKeyTooLong   = errors.New("ERR key exceeds maximum allowed size (768 bytes in a TRANSFER)")
@@ -32,8 +33,9 @@ var (
 // transfer is a parsed TRANSFER. It runs in three stages, each a write of its own, and each parses it anew.
 type transfer struct {
 	claim
-	args      [][]byte  // the key, the request ID and the steps
-	signature signature // of its first stage, for the others
+	args   [][]byte // the key, the request ID and the steps
+	sender          // of its first stage, for the others
+	gives  bool     // some step moves goods between two tags
 	// home has the keys under the TRANSFER's own hash tag, and away the others. Going by the tag
 	// rather than the slot means that two players who happen to share a slot are no special case.
 	home, away half
@@ -50,10 +52,11 @@ type transfer struct {
 	label         label
 	origin        view.ChainID
 	outcome       result
-	patient       bool // see Patient
-	mayGiveUp     bool // it is a courier's delivery, which a doubt of the time may end (T3)
-	lacking       *leg // see Request.HeldGoods
-	paidBeside    bool // see Request.PaidBeside
+	patient       bool      // see Patient
+	mayGiveUp     bool      // it is a courier's delivery, which a doubt of the time may end (T3)
+	lacking       *leg      // see Request.HeldGoods
+	paidBeside    bool      // see Request.PaidBeside
+	scriptUser    *acl.User // whose rules bind a delivery's scripts
 
 	chainOf func(view.Slot) view.ChainID // see Request.Aim
 }
@@ -96,6 +99,7 @@ func (r *Request) parseTransfer(args [][]byte) error {
 	if err == nil {
 		t.waits = waits
 		r.stage(t, (*execution).take, &t.home)
+		r.hasScript, r.unbound, r.sources = t.away.hasScript, t.away.unbound, append(r.sources, t.away.sources...)
 	}
 	return err
 }
@@ -118,10 +122,10 @@ func newTransfer(words [][]byte) (*transfer, error) {
 
 func newWhole(words [][]byte) (*transfer, part, error) {
 	own, signed := cutPart(words)
-	by, args := cutSignature(signed)
+	by, args := cutSender(signed)
 	t, err := newUnsigned(args)
 	if err == nil {
-		t.signature = by
+		t.sender = by
 	}
 	return t, own, err
 }
@@ -132,32 +136,28 @@ func newUnsigned(args [][]byte) (*transfer, error) {
 		return nil, WrongArity("transfer")
 	}
 	key, id, words := args[0], args[1], args[2:]
-	scratch := make([]byte, 0, 512) // Each stage parses the words again.
 	switch {
 	case view.TagOf(key) == nil:
 		return nil, errNoHomeTag
 	case len(id) == 0 || len(id) > MaxID:
 		return nil, errIDLength
-	case len(packWords(scratch, args)) > maxTransferSize:
-		return nil, errTransferTooLarge
 	}
 	t := &transfer{args: args, claim: claimFor(appendReceiptKey(nil, view.SlotOf(key), id), markOfKey(key))}
-	// No TXN's digest is of bytes that start like this. What follows is part of the disk format.
-	sum := sha256.Sum256(packWords(append(scratch, "transfer"...), words))
-	t.digest = digest(sum[:])
-
-	gives := false
+	// The digest is of these bytes, which are part of the disk format. No TXN's start like this.
+	const prefix = "transfer"
+	digested := append(make([]byte, 0, 512), prefix...)
+	room := maxTransferSize + len(prefix) - packedSize(args[:2])
 	for number := 1; len(words) > 0; number++ {
 		if number > maxTransferSteps {
 			return nil, errTransferTooLarge
 		}
 		step, rest, err := cutStep(words)
+		var parsed call
 		if err == nil {
-			kind := goodsKindOf(step[0])
-			if gives = gives || kind != nil && kind.keys == 2; kind != nil {
+			if kind := goodsKindOf(step[0]); kind != nil {
 				err = t.parseGive(number, kind, step[1:])
 			} else {
-				err = t.parseStep(number, step)
+				parsed, err = t.parseStep(number, step)
 			}
 		}
 		if errors.Is(err, errCrossSlot) {
@@ -166,10 +166,28 @@ func newUnsigned(args [][]byte) (*transfer, error) {
 		if err != nil {
 			return nil, inStep(number, err)
 		}
+		if parsed.isScript() {
+			digested = packScript(digested, parsed)
+		} else {
+			digested = packWords(digested, words[:1+len(step)])
+		}
+		if len(digested) > room {
+			return nil, errTransferTooLarge
+		}
 		words = rest
 	}
-	if !gives {
-		return nil, errNothingGiven
+	if len(t.away.keys) == 0 {
+		return nil, errNothingAway
+	}
+	if !t.gives { // Its steps need not name its home. The same steps from another tag of the slot are another request.
+		digested = packWords(digested, [][]byte{view.TagOf(key)})
+	}
+	sum := sha256.Sum256(digested)
+	t.digest = digest(sum[:])
+	if len(t.home.keys) == 0 { // Whatever goes by a request's keys must find the home.
+		if err := t.home.addKey(key); err != nil {
+			return nil, err
+		}
 	}
 	if err := t.assignParts(); err != nil {
 		return nil, err
@@ -189,23 +207,25 @@ func (t *transfer) halfOf(name []byte) *half {
 	return t.elsewhere(name)
 }
 
-func (t *transfer) parseStep(number int, words [][]byte) error {
+func (t *transfer) parseStep(number int, words [][]byte) (call, error) {
 	var s step
 	err := new(Request).parseStep(&s, words) // only to learn its key
-	if err != nil {
-		return err
-	}
-	if len(s.keys) == 0 || s.wholeTag || s.keepsAnyReply() {
-		return fmt.Errorf("ERR '%s' cannot be a step of a TRANSFER", s.name)
+	switch {
+	case err != nil:
+		return call{}, err
+	case s.script && !t.areAway(s.keys):
+		return call{}, errScriptKeys
+	case len(s.keys) == 0 || s.wholeTag || !s.script && s.keepsAnyReply():
+		return call{}, fmt.Errorf("ERR '%s' cannot be a step of a TRANSFER", s.name)
 	}
 	h := t.halfOf(s.key()[keyPrefixLen:])
 	if h == &t.home && s.write && s.name != "xadd" {
-		return errHomeWrite
+		return call{}, errHomeWrite
 	}
 	s = step{}
 	err = h.parseStep(&s, words)
 	h.legs = append(h.legs, leg{number: number, step: s})
-	return err
+	return s.call, err
 }
 
 func (t *transfer) parseGive(number int, kind *goodsKind, args [][]byte) error {
@@ -216,6 +236,7 @@ func (t *transfer) parseGive(number int, kind *goodsKind, args [][]byte) error {
 	if kind.keys == 2 && t.isHome(args[0]) == t.isHome(args[1]) {
 		return errGiveSides
 	}
+	t.gives = t.gives || kind.keys == 2
 	for i, name := range args[:kind.keys] {
 		h := t.halfOf(name)
 		if h == &t.home && len(name) > maxHomeKey {
@@ -237,6 +258,14 @@ func packWords(out []byte, words [][]byte) []byte {
 		out = append(binary.AppendUvarint(out, uint64(len(word))), word...)
 	}
 	return out
+}
+
+func packedSize(words [][]byte) (size int) {
+	var length [binary.MaxVarintLen64]byte
+	for _, word := range words {
+		size += binary.PutUvarint(length[:], uint64(len(word))) + len(word)
+	}
+	return size
 }
 
 // unpackWords returns none if the bytes did not come from packWords.
