@@ -6,8 +6,11 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
 // namesFS is a MemFS that counts the hard links of segments and blob files, and keeps them across a power cut.
@@ -36,7 +39,10 @@ func (fs *namesFS) name(from, to string, change func(from, to string) error) err
 		fs.names[from] = &[]string{from}
 	}
 	if all := fs.names[from]; all != nil {
-		*all, fs.names[to] = append(*all, to), all
+		fs.names[to] = all
+		if !slices.Contains(*all, to) {
+			*all = append(*all, to)
+		}
 	}
 	return nil
 }
@@ -93,4 +99,24 @@ func (fs *namesFS) afterPowerCut(keptPercent int, random *rand.Rand) *namesFS {
 		}
 	}
 	return cut
+}
+
+// A power cut amid an offer leaves a file both names. The next start removes the free one, and a sweep offers the file again.
+func TestAFileThatRegainsANameHasItOnce(t *testing.T) {
+	fs := newNamesFS()
+	f, err := fs.Create("1.blob", vfs.WriteCategoryUnspecified)
+	must(t, err)
+	must(t, f.Close())
+	must(t, fs.Link("1.blob", "1.blob.free"))
+	must(t, fs.Remove("1.blob.free"))
+	must(t, fs.Rename("1.blob", "1.blob.free"))
+	must(t, disk.SyncDir(fs, "/"))
+
+	for _, on := range []*namesFS{fs, fs.afterPowerCut(100, rand.New(rand.NewPCG(1, 0)))} {
+		info, err := on.Stat("1.blob.free")
+		must(t, err)
+		if names := info.Sys().(*syscall.Stat_t).Nlink; names != 1 {
+			t.Errorf("the file has %d names, want 1", names)
+		}
+	}
 }

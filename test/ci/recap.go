@@ -43,6 +43,7 @@ func failuresIn(lines []string) (found []failure) {
 				found = append(found, failure{line, messages})
 			}
 			messages = nil
+		case strings.Contains(line, ": [rapid] draw "): // A failed property lists hundreds of these, after its cause.
 		case testMessage.MatchString(line) && !logTail.MatchString(line):
 			// A test's last words are the likeliest to be its failure, so they come first.
 			more := indentedUnder(lines, i)
