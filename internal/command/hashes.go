@@ -5,7 +5,7 @@ import "strconv"
 func hdel(x *execution, c call) result { return x.hash(c).remove(c.args[1:]) }
 
 func hscan(x *execution, c call, _ Protocol, out []byte) []byte {
-	return x.hash(c).scan(out, c.args[1], c.args[2:], namesAndValues)
+	return x.hash(c).scan(out, c.args[1], c.args[2:], namesAndValues, "novalues")
 }
 
 func hset(x *execution, c call) result {

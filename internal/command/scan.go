@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"errors"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -39,6 +40,7 @@ type Scan struct {
 	count    int
 	pattern  []byte // nil for any
 	typeName []byte // nil for any
+	bare     bool   // NOVALUES or NOSCORES
 }
 
 // ParseScan parses a whole SCAN request. The error's text is the reply.
@@ -50,15 +52,23 @@ func ParseScan(args [][]byte) (Scan, error) {
 	if err != nil || cursor>>keyHashBits >= view.SlotCount {
 		return Scan{}, errCursor
 	}
-	s, err := parseScanOptions(args[2:], true)
+	s, err := parseScanOptions(args[2:], "type")
 	s.Cursor = cursor
 	return s, err
 }
 
-func parseScanOptions(words [][]byte, allowType bool) (Scan, error) {
+// parseScanOptions takes COUNT, MATCH, and the command's own option, if it has one: "type", "novalues" or "noscores".
+func parseScanOptions(words [][]byte, own string) (Scan, error) {
 	s := Scan{count: defaultPage}
-	for ; len(words) > 0; words = words[2:] {
+	for len(words) > 0 {
 		switch {
+		case Is(words[0], "novalues") && own == "novalues", Is(words[0], "noscores") && own == "noscores":
+			s.bare, words = true, words[1:]
+			continue
+		case Is(words[0], "novalues"):
+			return s, errors.New("ERR NOVALUES option can only be used in HSCAN")
+		case Is(words[0], "noscores"):
+			return s, errors.New("ERR NOSCORES option can only be used in ZSCAN")
 		case len(words) < 2:
 			return s, errSyntax
 		case len(words[1]) > MaxKey:
@@ -74,11 +84,12 @@ func parseScanOptions(words [][]byte, allowType bool) (Scan, error) {
 			s.count = int(min(count, maxPage))
 		case Is(words[0], "match"):
 			s.pattern = nonNil(words[1])
-		case Is(words[0], "type") && allowType:
+		case Is(words[0], "type") && own == "type":
 			s.typeName = nonNil(words[1])
 		default:
 			return s, errSyntax
 		}
+		words = words[2:]
 	}
 	return s, nil
 }
@@ -149,8 +160,8 @@ func appendScanHeader(out []byte, next uint64, items int) []byte {
 	return AppendArray(AppendBulk(AppendArray(out, 2), strconv.FormatUint(next, 10)), items)
 }
 
-// scan appends the reply to HSCAN, SSCAN or ZSCAN.
-func (c collection) scan(out, cursor []byte, options [][]byte, show parts) []byte {
+// scan appends the reply to HSCAN, SSCAN or ZSCAN. With its bareOption, that has only the names.
+func (c collection) scan(out, cursor []byte, options [][]byte, show parts, bareOption string) []byte {
 	from, err := strconv.ParseUint(string(cursor), 10, 64)
 	if err != nil {
 		c.x.fail(errCursor)
@@ -159,9 +170,11 @@ func (c collection) scan(out, cursor []byte, options [][]byte, show parts) []byt
 	if count == 0 { // Redis does not look at the options then.
 		return appendScanHeader(out, 0, 0)
 	}
-	s, err := parseScanOptions(options, false)
+	s, err := parseScanOptions(options, bareOption)
 	if err != nil {
 		c.x.fail(err)
+	} else if s.bare {
+		show = onlyNames
 	}
 	if err != nil || from >= 1<<memberHashBits {
 		return appendScanHeader(out, 0, 0)

@@ -126,3 +126,29 @@ func TestAPageGoesByItsOwnSize(t *testing.T) {
 		t.Errorf("a small hash came as %v", page)
 	}
 }
+
+func TestAScanCanLeaveTheValuesOut(t *testing.T) {
+	d := newDB(t)
+	d.want("HSET h novalues v", ":1", "ZADD z 5 m", ":1", "SADD s m", ":1",
+		"HSCAN h 0 NOVALUES", `*["0" *["novalues"]]`,
+		"HSCAN h 0 novalues MATCH n* COUNT 5", `*["0" *["novalues"]]`,
+		"HSCAN h 0 MATCH novalues", `*["0" *["novalues" "v"]]`,
+		"ZSCAN z 0 COUNT 5 NOSCORES", `*["0" *["m"]]`,
+		"SSCAN s 0 NOVALUES", "-ERR NOVALUES option can only be used in HSCAN",
+		"HSCAN h 0 NOSCORES", "-ERR NOSCORES option can only be used in ZSCAN",
+		"HSCAN h 0 NOVALUES COUNT", "-ERR syntax error")
+	for i := range 999 {
+		d.do("HSET", "h", strconv.Itoa(i), "v")
+	}
+	names := map[string]int{}
+	for cursor, pages := "0", 0; pages == 0 || cursor != "0"; pages++ {
+		page := d.do("HSCAN", "h", cursor, "NOVALUES")
+		for _, name := range page.items[1].items {
+			names[name.text]++
+		}
+		cursor = page.items[0].text
+	}
+	if len(names) != 1000 || names["v"] != 0 || names["7"] != 1 {
+		t.Errorf("the pages have %d names, and %d values", len(names), names["v"])
+	}
+}

@@ -5,7 +5,7 @@ import "bytes"
 func srem(x *execution, c call) result { return x.set(c).remove(c.args[1:]) }
 
 func sscan(x *execution, c call, _ Protocol, out []byte) []byte {
-	return x.set(c).scan(out, c.args[1], c.args[2:], onlyNames)
+	return x.set(c).scan(out, c.args[1], c.args[2:], onlyNames, "")
 }
 
 func sadd(x *execution, c call) result {

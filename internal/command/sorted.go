@@ -111,7 +111,7 @@ func storedScoreOrNull(value []byte, found bool) result {
 }
 
 func zscan(x *execution, c call, _ Protocol, out []byte) []byte {
-	return collection{x, c.key(), typeSorted}.scan(out, c.args[1], c.args[2:], namesAndScores)
+	return collection{x, c.key(), typeSorted}.scan(out, c.args[1], c.args[2:], namesAndScores, "noscores")
 }
 
 func zrank(x *execution, c call) result    { return x.rank(c, false) }

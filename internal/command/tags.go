@@ -63,7 +63,7 @@ func tagScan(x *execution, c call, _ Protocol, out []byte) []byte {
 	if err != nil {
 		x.fail(errCursor)
 	}
-	s, err := parseScanOptions(c.args[2:], false)
+	s, err := parseScanOptions(c.args[2:], "")
 	if err != nil {
 		x.fail(err)
 	}
