@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/tallow-arcade/picket/internal/command/acl"
 	"github.com/tallow-arcade/picket/internal/server/auth"
 	"github.com/tallow-arcade/picket/internal/sys/textfile"
 )
@@ -17,10 +19,13 @@ import (
 // There is no --password: other users of a machine can read its command lines.
 type userCommand struct {
 	Name          string      `arg:"" help:"The user's name. A client that sends only a password is 'default'."`
-	Access        auth.Access `arg:"" optional:"" help:"read-only or read-write, for every key."`
+	Access        auth.Access `arg:"" optional:"" help:"txn-only (reads, and writes only by TXN and TRANSFER), read-only or read-write."`
 	Rules         *rules      `placeholder:"RULES" help:"Allow only what these ACL rules of Redis do, such as '~{t2:* +@all -tagerase'."`
 	PasswordStdin bool        `help:"Read the password from standard input, rather than make one up."`
 }
+
+// txnOnly goes into the file as its rules, which every release can read.
+const txnOnly auth.Access = "txn-only"
 
 // rules often start with -@all, which the parser of an ordinary string would take for a flag.
 type rules string
@@ -33,14 +38,21 @@ func (r *rules) Decode(ctx *kong.DecodeContext) error {
 }
 
 func (c *userCommand) Help() string {
-	return "Append the line to the file that each node's --users names:\n\n    picket user shop read-write >> users\n" +
+	return "Append the line to the file that each node's --users names:\n\n    picket user shop txn-only >> users\n" +
+		"    picket user title1 txn-only --rules '~{t1:*' >> users\n" +
 		"    picket user title2 --rules '~{t2:* +@all -tagerase' >> users"
 }
 
 func (c *userCommand) line(password string) (string, error) {
 	switch known := c.Access == auth.ReadOnly || c.Access == auth.ReadWrite; {
+	case c.Access == txnOnly:
+		rules, err := acl.TxnOnly(string(*cmp.Or(c.Rules, new(rules))))
+		if err != nil {
+			return "", err
+		}
+		return auth.RulesLine(c.Name, rules, password)
 	case !known && (c.Access != "" || c.Rules == nil):
-		return "", errors.New("say what the user may do: read-only, read-write, or --rules")
+		return "", errors.New("say what the user may do: txn-only, read-only, read-write, or --rules")
 	case c.Rules == nil:
 		return auth.UserLine(c.Name, c.Access, password)
 	case c.Access == auth.ReadOnly:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -45,6 +46,9 @@ func (s step) permit(user *acl.User, carrier, name string) error {
 	}
 	if err := permit(carrier, name); err != nil {
 		return err
+	}
+	if name == "xadd" && trims(c) && permit(carrier, "xtrim") != nil {
+		return fmt.Errorf("%w, which MAXLEN and MINID in XADD need", acl.ErrCommand(user.Name(), "xtrim"))
 	}
 	for _, key := range c.keys {
 		if err := permitKey(user, key[keyPrefixLen:], first); err != nil {

@@ -240,6 +240,13 @@ func (x *execution) parseTrimming(words [][]byte, adding bool) (t trimming, rest
 	return t, nil
 }
 
+// trims reports whether an XADD may remove entries.
+func trims(c call) bool {
+	var x execution // The run will meet any error again.
+	options, _ := x.parseTrimming(c.args[1:], true)
+	return options.byLength || options.byID
+}
+
 // check comes after XADD has parsed its ID, to keep to the order of Redis's errors.
 func (t trimming) check(x *execution) {
 	if t.limit > 0 && !t.byLength && !t.byID {
