@@ -115,12 +115,14 @@ const (
 	awaitedWrite
 	// longWrite is an erasure, or a write that has met silence before. It may simply take its head that long, and must not be cut off each time.
 	longWrite
+	// largeWrite is a save, which may queue for the disks. No purchase should wait behind it.
+	largeWrite
 )
 
 // vouched reports whether such a request may meet silence for as long as its node answers elsewhere.
 func (k kind) vouched() bool { return k == export || k == longWrite }
 
-func (k kind) writes() bool { return k == write || k == awaitedWrite || k == longWrite }
+func (k kind) writes() bool { return k == write || k == awaitedWrite || k == longWrite || k == largeWrite }
 
 // underWay begins the reply to a TRANSFER that has waited for its outcome in vain.
 const underWay = "INDOUBT the transfer is under way"
@@ -169,7 +171,7 @@ func (c *Client) doUpTo(ctx context.Context, failures int, kind kind, key string
 		if ctx.Err() == nil || last == nil {
 			last = fmt.Errorf("%s: %v", n.Addr, err)
 		}
-		if kind == write && errors.Is(err, errSilent) {
+		if (kind == write || kind == largeWrite) && errors.Is(err, errSilent) {
 			kind = longWrite
 		}
 		tried, movedTo = n.Addr, failure.movedTo

@@ -89,6 +89,9 @@ func (t *Txn) step(key string, words []string) *Txn {
 	return t
 }
 
+// largeWriteBytes is about where a node begins to count a write as large.
+const largeWriteBytes = 15 << 10
+
 // Commit applies the Txn, and returns a reply for each step. If its ID has been
 // committed before, Commit applies nothing and returns what that first one did,
 // or [ErrIDReused] if that had other steps.
@@ -98,6 +101,8 @@ func (c *Client) Commit(ctx context.Context, t *Txn) ([]Reply, error) {
 	kind := write
 	if len(t.words) > 1 && strings.EqualFold(t.words[1], "TAGERASE") { // It may wait for a transfer, and no purchase should wait behind it.
 		kind = longWrite
+	} else if sizeOf(t.words) >= largeWriteBytes {
+		kind = largeWrite
 	}
 	reply, err := c.do(ctx, kind, t.key, append([]string{"TXN", t.key, t.id}, t.words...)...)
 	if err != nil {

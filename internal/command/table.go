@@ -19,6 +19,7 @@ type spec struct {
 	streams    bool   // its keys follow the word STREAMS: see xread.go
 	names      naming // of a script
 	byField    bool   // it sees nothing of a hash but the fields that it names
+	rewrites   bool   // it logs the whole value of its first key
 	// badKeyCount words the error for an argument n that is not from 1 to the number of words after it.
 	badKeyCount func(name string, word []byte) error
 
@@ -40,7 +41,7 @@ var firstSpecs = []spec{
 	{name: "setnx", args: "kv", write: true, single: setnx},
 	{name: "mset", args: "kv", more: "kv", write: true, single: mset},
 	{name: "getdel", args: "k", write: true, growth: removes, single: getdel},
-	{name: "append", args: "kv", write: true, single: appendString},
+	{name: "append", args: "kv", write: true, rewrites: true, single: appendString},
 	{name: "incr", args: "k", write: true, single: incr},
 	{name: "decr", args: "k", write: true, single: decr},
 	{name: "incrby", args: "kv", write: true, single: incrby},
@@ -50,7 +51,7 @@ var firstSpecs = []spec{
 	{name: "msetnx", args: "kv", more: "kv", write: true, single: msetnx},
 	{name: "getrange", args: "kvv", single: getrange},
 	{name: "substr", args: "kvv", single: getrange},
-	{name: "setrange", args: "kvv", write: true, single: setrange},
+	{name: "setrange", args: "kvv", write: true, rewrites: true, single: setrange},
 	{name: "lcs", args: "kk", more: "v", list: lcs},
 
 	hgetRow.named("hget"),
@@ -118,9 +119,9 @@ var firstSpecs = []spec{
 	{name: "exists", args: "k", more: "k", single: exists},
 	{name: "touch", args: "k", more: "k", single: exists},
 	{name: "object", args: "vk", single: object},
-	{name: "rename", args: "kk", write: true, single: rename},
-	{name: "renamenx", args: "kk", write: true, single: renamenx},
-	{name: "copy", args: "kk", more: "v", write: true, single: copyCommand},
+	{name: "rename", args: "kk", write: true, rewrites: true, single: rename},
+	{name: "renamenx", args: "kk", write: true, rewrites: true, single: renamenx},
+	{name: "copy", args: "kk", more: "v", write: true, rewrites: true, single: copyCommand},
 	{name: "move", args: "kv", write: true, single: moveCommand},
 	{name: "type", args: "k", single: typeOf},
 	{name: "del", args: "k", more: "k", write: true, growth: deletes, single: del},

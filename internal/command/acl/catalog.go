@@ -55,7 +55,7 @@ var catalog = byCommand(map[string]string{
 	"slow scripting":       "eval eval_ro evalsha evalsha_ro fcall fcall_ro function|help function|list script|exists script|flush script|help script|kill script|load",
 	"write slow scripting": "function|delete function|flush function|load",
 
-	"fast connection": "asking auth echo hello ping quit readonly readwrite select picket|cell picket|cells picket|cluster picket|direct picket|nowait",
+	"fast connection": "asking auth echo hello ping quit readonly readwrite select picket|cell picket|cells picket|cluster picket|deadline picket|direct picket|nowait",
 	"slow connection": "client|caching client|getname client|help client|id client|info client|no-touch client|setinfo client|setname client|tracking " +
 		"command command|count command|getkeys command|help command|info command|list",
 	"slow blocking connection":        "wait waitaof",

@@ -22,5 +22,6 @@ func init() {
 		{"P4 MOVED stays when the head comes back", moved, "earlier != nil {", "earlier != nil && command.Redirect != nil {"},
 		{"P4 MOVED stays for a client with no map", moved, "earlier != nil {", "earlier != nil && (command.Redirect == nil || command.ByMap) {"},
 		{"P4 MOVED goes on naming one node", moved, "return earlier", "return map[bool]error{true: earlier, false: command.Redirect}[command.Redirect == nil]"},
+		{"P5 no write starts behind a missed deadline", lane, "c.next = nil //", "if c.Deadline != nil {\n*c.Deadline = Deadline{}\n}\nc.next = nil //"},
 	}...)
 }

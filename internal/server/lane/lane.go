@@ -1,5 +1,5 @@
 // Package lane makes one connection's commands on one slot take effect in the order in which they were sent
-// (rules P1 to P4 of docs/protocol.md). It has no clock, no I/O and no goroutines: its driver tells it what has
+// (rules P1 to P5 of docs/protocol.md). It has no clock, no I/O and no goroutines: its driver tells it what has
 // happened, and asks it what to do.
 //
 // Calls start in order and end in order, but many may be under way at once:
@@ -65,6 +65,8 @@ type Call[T any] struct {
 	Writes bool
 	// Behind says that another node has forwarded the call while an earlier one of its lane was under way.
 	Behind bool
+	// Deadline is a write's, if its client has set one.
+	Deadline *Deadline
 
 	way     Way
 	outcome Outcome
@@ -152,7 +154,7 @@ func (l *Lane[T, R]) Abandon() { l.fence.Store(true) }
 // Next returns the call whose turn it is to start, or nil (P1).
 func (l *Lane[T, R]) Next() *Call[T] {
 	c := l.held
-	if c == nil || c.doom != nil {
+	if c == nil || c.doom != nil || c.Deadline.isMissed() {
 		return nil
 	}
 	switch first := l.first.State(); {
@@ -234,6 +236,8 @@ func (l *Lane[T, R]) Decide(late error) (Action, Outcome) {
 	// From here on, the call has had no effect.
 	case c.doom != nil:
 		return End, Refusal(c.doom)
+	case state == Held && c.Deadline.isMissed(): // P5
+		return End, Refusal(ErrDeadline)
 	case late != nil && state != Again:
 		return End, Refusal(late)
 	case state == Held:

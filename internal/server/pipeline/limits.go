@@ -38,8 +38,8 @@ type limits struct {
 	work      int // since the last look at the clock: one for each request, each four words, and each KiB in or out
 	sliceUsed bool
 
-	writer    throttle.Writer
-	wantsTurn bool // in this run of the task
+	writer       throttle.Writer
+	nextDeadline *lane.Deadline // of the writes that come next, or nil
 
 	writeRoom int // for a write's reply; it grows with those that the connection has had
 }
@@ -143,10 +143,11 @@ func (p *Pipeline) claim(c *call, claim **wait.Claim, memory *wait.Semaphore, by
 
 // takeTurn counts a write as under way, or else blocks its lane and returns false.
 func (p *Pipeline) takeTurn(c *call) bool {
-	if c.write.cost > 0 || p.conn.FromNode {
+	if c.write.cost.Bytes > 0 || p.conn.FromNode {
 		return true
 	}
-	cost := c.requestSize()
+	cost := throttle.Cost{Unsent: c.request.Rewrites(c.storedSize)}
+	cost.Bytes = c.requestSize() + cost.Unsent
 	c.write.alone = p.writer.IsLight(cost) && c == p.front
 	ok, retryAt := p.writer.Begin(cost, c == p.front, p.now)
 	if ok {
@@ -156,17 +157,42 @@ func (p *Pipeline) takeTurn(c *call) bool {
 	if retryAt != 0 {
 		p.wakeBy(retryAt)
 	}
-	p.wantsTurn = true
 	p.block(c.lane)
 	return false
 }
 
+// storedSize returns that of a string in this node's memory, or else 0. It is only a guess at what the head will find.
+func (c *call) storedSize(key []byte) int {
+	replica := c.pipeline.node.Replica(c.lane.chain)
+	if replica == nil {
+		return 0
+	}
+	w := workplaces.Get().(*workplace)
+	defer workplaces.Put(w)
+	w.glance = c.pipeline.node.Aim(w.glance, c.lane.chain, key)
+	replica.Attach(w.glance)
+	if !w.glance.Open() {
+		return 0
+	}
+	defer w.glance.Close()
+	_, size := w.glance.Value(nil)
+	return max(size, 0)
+}
+
+// SetDeadline gives the writes that come next a time of day after which they wait for no share (P5). The zero time is none.
+func (p *Pipeline) SetDeadline(at time.Time) {
+	p.nextDeadline = nil
+	if !at.IsZero() {
+		p.nextDeadline = &lane.Deadline{At: p.node.Uptime() + min(max(time.Until(at), -never), never)}
+	}
+}
+
 func (p *Pipeline) endTurn(c *call) {
-	if c.write.cost == 0 {
+	if c.write.cost.Bytes == 0 {
 		return
 	}
 	took := p.now - c.started
-	write := throttle.Write{Bytes: c.write.cost, Took: took, Queued: took, Alone: c.write.alone && c == p.back, Forwarded: c.lane.Route() != nil}
+	write := throttle.Write{Cost: c.write.cost, Took: took, Queued: took, Alone: c.write.alone && c == p.back, Forwarded: c.lane.Route() != nil}
 	if state := c.State(); state != lane.Held && state != lane.Running && c.write.ran {
 		write.Queued = c.write.ranAt - c.started
 	}

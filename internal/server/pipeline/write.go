@@ -7,11 +7,12 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/server/lane"
 	"github.com/tallow-arcade/picket/internal/server/resp"
+	"github.com/tallow-arcade/picket/internal/server/throttle"
 )
 
 // localWrite is the state of a call that its client's node holds to the write window, or that runs at this node's head.
 type localWrite struct {
-	cost  int  // what it adds to the write window
+	cost  throttle.Cost
 	alone bool // It is light, and began with nothing of its client's before it.
 
 	// While the call is in flight, these belong to the head.

@@ -124,6 +124,7 @@ func init() {
 		}},
 		{name: "picket", arity: -2, sub: []Command{
 			{name: "direct", arity: 2, run: (*Session).picketDirect},
+			{name: "deadline", arity: 3, run: (*Session).picketDeadline},
 			{name: "nowait", arity: 2, run: (*Session).picketNoWait},
 			{name: "cluster", arity: 2, run: (*Session).picketCluster, needsMap: true},
 			{name: "slots", arity: 3, run: (*Session).picketSlots, needs: Time},

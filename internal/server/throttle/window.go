@@ -22,6 +22,9 @@ const (
 	lightWrite = 16 << 10
 	// A window that has given no turn for windowStuck is full of a stalled chain's writes, and lets one write of each client pass.
 	windowStuck = 100 * time.Millisecond
+	// Writes that log more than they send pass only while that excess is under so many usual windows.
+	// The memory for requests bounds all others.
+	mostUnsent = 16
 )
 
 // Window bounds the bytes of writes that a node's clients have under way, at its own heads or forwarded.
@@ -36,11 +39,13 @@ const (
 //
 // While commits are slow, the same traffic needs a larger window, and a stall leaves a backlog that should go in one
 // commit. So the window always has room for the ordinary flow of writes, twice over. A flood is no part of that flow.
+//
+// Small and large writes each have the window's size to themselves, so a purchase never queues for a turn behind saves.
 type Window struct {
-	*wait.Semaphore
+	lines   [classes]line
 	usual   int
 	writers atomic.Int64 // the clients that have a write under way
-	movedAt atomic.Int64 // the uptime at which a client last had a turn
+	unsent  atomic.Int64 // the sum of Cost.Unsent under way
 
 	// It changes once in each period of lateAfter.
 	size, lastUsual, periodEnd      atomic.Int64
@@ -48,9 +53,40 @@ type Window struct {
 	flow                            flow
 }
 
+// class tells the writes of up to lightWrite bytes from the rest.
+type class uint8
+
+const (
+	small class = iota
+	large
+	classes
+)
+
+// line is where the writes of one class take turns.
+type line struct {
+	*wait.Semaphore
+	movedAt atomic.Int64 // the uptime at which a client last had a turn
+}
+
+// Cost is what a write adds to the window.
+type Cost struct {
+	Bytes  int
+	Unsent int // the part of those that it logs without its client having sent them, as a patch of a large value does
+}
+
+func (c Cost) class() class {
+	if c.Bytes <= lightWrite {
+		return small
+	}
+	return large
+}
+
 // NewWindow returns a window of its usual size.
 func NewWindow(usual int) *Window {
-	w := &Window{Semaphore: wait.NewSemaphore(usual), usual: usual}
+	w := &Window{usual: usual}
+	for i := range w.lines {
+		w.lines[i].Semaphore = wait.NewSemaphore(usual)
+	}
 	w.size.Store(int64(usual))
 	return w
 }
@@ -58,13 +94,16 @@ func NewWindow(usual int) *Window {
 // Size returns how many bytes the window has now, free or not.
 func (w *Window) Size() int { return int(w.size.Load()) }
 
+// Free returns the size less what both classes have taken, which may be negative.
+func (w *Window) Free() int { return w.lines[small].Free() + w.lines[large].Free() - w.Size() }
+
 // share is how many bytes a client may have under way without a turn, and how many it gets at each turn.
 // It shrinks as more clients write, so that neither the head's queue nor a round of turns grows with their number.
 func (w *Window) share() int { return min(lightWrite, w.Size()/int(w.writers.Load()+1)) }
 
 // Write is a write that has ended.
 type Write struct {
-	Bytes int
+	Cost
 	// Took is how long it took in all. Queued leaves out its wait for the commit, where that is known.
 	Took, Queued time.Duration
 	Alone        bool // it is light, and was all that its client had asked for
@@ -113,66 +152,8 @@ func (w *Window) adapt(timing view.Timing, now time.Duration) {
 		next = max(next, usual)
 	}
 	if w.size.CompareAndSwap(int64(size), int64(next)) {
-		w.Grow(next - size)
-	}
-}
-
-// Writer is one client's part of a window. It is not safe for concurrent use.
-type Writer struct {
-	window  *Window
-	writing int         // the bytes of the writes under way
-	claim   *wait.Claim // covers them all, once they are more than a share
-}
-
-// NewWriter returns a writer that calls wake when its turn has come.
-func (w *Window) NewWriter(wake func()) Writer { return Writer{window: w, claim: w.NewClaim(wake)} }
-
-// IsLight reports whether a write of this size would need no turn.
-func (w *Writer) IsLight(bytes int) bool { return w.writing == 0 && bytes <= lightWrite }
-
-// Begin counts a write as under way, if it may be. Otherwise the client has joined the window's queue,
-// and should try again when it is woken, or at retryAt if that is not 0.
-//
-// A write that is first in its client's reply queue cannot count on the others to end, since those may be waiting to be first.
-func (w *Writer) Begin(bytes int, first bool, now time.Duration) (ok bool, retryAt time.Duration) {
-	if !w.IsLight(bytes) && !w.cover(w.writing+bytes, now) {
-		if w.writing > 0 && !first {
-			return false, 0
-		}
-		if stuckAt := time.Duration(w.window.movedAt.Load()) + windowStuck; now < stuckAt {
-			return false, stuckAt
+		for i := range w.lines {
+			w.lines[i].Grow(next - size)
 		}
 	}
-	if w.writing == 0 {
-		w.window.writers.Add(1)
-	}
-	w.writing += bytes
-	return true, 0
 }
-
-// cover reports whether the client's share, or a turn that it has had or now gets, comes to so many bytes.
-func (w *Writer) cover(bytes int, now time.Duration) bool {
-	share, held := w.window.share(), w.claim.Held()
-	if bytes <= max(share, held) {
-		return true
-	}
-	turn := w.claim.Take(max(bytes-held, share))
-	if turn {
-		w.window.movedAt.Store(int64(now))
-	}
-	return turn
-}
-
-// End must follow each write that has begun.
-func (w *Writer) End(write Write, now time.Duration) {
-	w.window.note(write)
-	w.window.adapt(write.Timing, now)
-	w.writing -= write.Bytes
-	if w.writing == 0 {
-		w.window.writers.Add(-1)
-	}
-	w.claim.Keep(w.writing)
-}
-
-// Withdraw leaves the window's queue.
-func (w *Writer) Withdraw() { w.claim.Withdraw() }

@@ -51,11 +51,12 @@ func (n *node) run(length time.Duration, each int) time.Duration {
 func (n *node) serve(c *client) {
 	for len(c.underWay) > 0 && c.underWay[0].ends <= n.now {
 		w := c.underWay[0]
-		c.End(Write{Bytes: writeBytes, Took: n.now - w.began}, n.now)
+		c.End(Write{Cost: Cost{Bytes: writeBytes}, Took: n.now - w.began}, n.now)
 		c.underWay, n.slowest = c.underWay[1:], max(n.slowest, n.now-w.sent)
 	}
+	c.Retry()
 	for len(c.unread) > 0 {
-		if ok, _ := c.Begin(writeBytes, len(c.underWay) == 0, n.now); !ok {
+		if ok, _ := c.Begin(Cost{Bytes: writeBytes}, len(c.underWay) == 0, n.now); !ok {
 			return
 		}
 		c.unread, c.underWay = c.unread[1:], append(c.underWay, timedWrite{c.unread[0], n.now, n.commitAt(writeBytes)})

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,9 +18,17 @@ type command struct {
 	write  bool
 
 	redirections int
+	deadline     *deadline // of its latest attempt, if it is a write
+	passedMiss   bool      // It succeeded behind a write that had missed their deadline.
 	// These are of its last reply.
 	err  error
 	seen int
+}
+
+// deadline is shared by the writes that a client sends together on one connection.
+type deadline struct {
+	lane.Deadline
+	refused bool
 }
 
 func (c *command) String() string {
@@ -69,16 +78,24 @@ func (c *client) connTo(n *node) *conn {
 
 // send sends each command to its node, and to all of those nodes at once, as go-redis does.
 func (c *client) send(commands []*command, nodeOf func(*command) *node) {
-	unanswered := len(commands)
+	unanswered, deadlines := len(commands), map[*conn]*deadline{}
 	for _, command := range commands {
 		answer := func(outcome lane.Outcome, seen int) {
 			command.err, command.seen = outcome.Err, seen
+			if d := command.deadline; d != nil {
+				command.passedMiss = d.refused && outcome.Err == nil
+				d.refused = d.refused || outcome.Err == lane.ErrDeadline
+			}
 			unanswered--
 			if unanswered == 0 {
 				c.retry(commands)
 			}
 		}
 		conn := c.connTo(nodeOf(command))
+		if c.w.busyNodes && command.write {
+			deadlines[conn] = cmp.Or(deadlines[conn], new(deadline))
+			command.deadline = deadlines[conn]
+		}
 		c.w.post(&conn.socket, func() {
 			c.w.trace("%v reaches %s", command, conn.node.name)
 			if err := conn.moves(command); err != nil {
@@ -154,6 +171,8 @@ func (c *client) checkReply(command *command) error {
 		return errors.New("is never answered")
 	case command.err == lane.ErrBehind || command.err != nil && !c.w.stormy:
 		return fmt.Errorf("got %q for no fault", command.err)
+	case command.passedMiss:
+		return errors.New("was applied behind a write that had missed their deadline")
 	case command.redirections > c.w.stops:
 		return errors.New("got MOVED more often than nodes have stopped")
 	case at >= 0 && slices.Contains(c.w.log[at+1:], command):

@@ -51,6 +51,9 @@ func (c *conn) submit(command *command, behind bool, answer func(lane.Outcome, i
 	}
 	call := &call{command: command, conn: c, answer: answer}
 	call.Owner, call.Writes, call.Behind = call, command.write, behind
+	if command.deadline != nil && !c.fromNode {
+		call.Deadline = &command.deadline.Deadline
+	}
 	c.lanes[command.client].Push(&call.Call)
 	c.advance(command.client, nil)
 }
@@ -119,6 +122,9 @@ func (c *conn) startNext(client uint64) bool {
 	route := c.route(call)
 	if !l.MayTake(route) {
 		return false
+	}
+	if call.Deadline != nil && c.w.oneIn(6) && !call.Deadline.MayWait(0) { // It lacks a share.
+		return true
 	}
 	switch behind := l.Start(route); {
 	case route != nil:

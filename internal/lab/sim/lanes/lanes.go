@@ -1,4 +1,4 @@
-// Package lanes is the simulator's story of pipelines (P1 to P4). Package lane runs as it is shipped. Around it are models:
+// Package lanes is the simulator's story of pipelines (P1 to P5). Package lane runs as it is shipped. Around it are models:
 // a chain that is one list of writes, nodes that forward to each other with stale views, and clients that retry as stock libraries do.
 //
 // All that is under way waits in queues, and each step takes the front of one at random. So any part of a pipeline
@@ -27,9 +27,11 @@ type world struct {
 	trace  func(format string, args ...any)
 	// stormy says that requests fail. Otherwise heads only move, and replies outgrow their room, which no client may notice.
 	stormy bool
-	steps  int
-	stops  int      // of nodes
-	busy   []*queue // those that are not empty
+	// busyNodes says that clients set deadlines, and that writes miss them.
+	busyNodes bool
+	steps     int
+	stops     int      // of nodes
+	busy      []*queue // those that are not empty
 
 	log       []*command
 	committed int
@@ -44,7 +46,7 @@ type world struct {
 
 // Play runs the story of one seed, and returns what went wrong in it.
 func Play(seed uint64, trace func(format string, args ...any)) error {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, stormy: seed%2 == 0}
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, stormy: seed%2 == 0, busyNodes: seed%8 == 2}
 	for i := range nodes {
 		w.nodes = append(w.nodes, &node{name: string(rune('a' + i)), member: true, process: new(process)})
 	}
