@@ -116,7 +116,7 @@ func (w *Window) note(write Write) {
 	travel := write.Timing.Write() + write.Timing.Resend()
 	write.Took, write.Queued = write.Took-travel, write.Queued-travel
 	w.flow.note(write.Bytes, write.Took-write.Queued)
-	if write.Took > 10*lateAfter || write.Alone && write.Took > lateAfter {
+	if write.Took > 10*lateAfter || write.Took > lateAfter && (write.Alone || w.crowdedOut(write)) {
 		w.sawLate.Store(true)
 	}
 	if write.Queued <= 10*lateAfter {
@@ -124,6 +124,11 @@ func (w *Window) note(write Write) {
 	} else if write.Forwarded {
 		w.sawSlowHead.Store(true)
 	}
+}
+
+// crowdedOut reports whether a write is small, and large ones have most of their line. Those then are what has made it late.
+func (w *Window) crowdedOut(write Write) bool {
+	return write.class() == small && w.lines[large].Free() < w.Size()/2
 }
 
 // adapt resizes the window if a period has ended.

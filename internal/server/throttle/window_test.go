@@ -108,3 +108,18 @@ func TestAFloodGetsNoRoomForItsSlowCommits(t *testing.T) {
 		t.Errorf("with purchases late behind a flood, the window is %d", size)
 	}
 }
+
+func TestLatePurchasesInAPipelineKeepSavesToTheUsualWindow(t *testing.T) {
+	n := newNode()
+	n.commitAt = func(int) time.Duration { return n.now + 2*lateAfter }
+	saver := n.window.NewWriter(func() {})
+	for range 100 {
+		for ok := true; ok; {
+			ok, _ = saver.Begin(Cost{Bytes: 100_000}, false, n.now)
+		}
+		n.run(lateAfter, 1)
+	}
+	if size := n.window.Size(); size > 2*WriteWindow {
+		t.Errorf("the window has grown to %d", size)
+	}
+}
