@@ -122,7 +122,9 @@ const (
 // vouched reports whether such a request may meet silence for as long as its node answers elsewhere.
 func (k kind) vouched() bool { return k == export || k == longWrite }
 
-func (k kind) writes() bool { return k == write || k == awaitedWrite || k == longWrite || k == largeWrite }
+func (k kind) writes() bool {
+	return k == write || k == awaitedWrite || k == longWrite || k == largeWrite
+}
 
 // underWay begins the reply to a TRANSFER that has waited for its outcome in vain.
 const underWay = "INDOUBT the transfer is under way"

@@ -156,7 +156,7 @@ Designs that would save hundreds of lines [all cost clients something](large-rep
 
 1. A client that asks for more than its share of a node's time, memory or disks is read more slowly.
 2. Light and heavy clients share the time equally, and heavy ones take turns.
-3. A client may always have one write of up to 15 KiB under way, and several small ones while few others write. Beyond that, a node's clients take turns at a window, where each write counts about 1 KiB more than its size.
+3. A client may always have one write of up to 15 KiB under way, and several small ones while few others write. Beyond that, a node's clients take turns at a window, where each write counts about 1 KiB more than its size. Writes of over 15 KiB have a line of their own, and a patch counts as its whole value.
 4. The window is `--write-window` (512 KiB), and as much again for each 25 ms that a write may travel between regions. It grows up to eightfold while lone writes take under 25 ms, and shrinks as much while a forwarded one takes over 250, or every one waits that long to be run.
 5. Requests and replies have 680 MiB, and each connection a little of its own: up to 64 KiB while a large request waits. Those of over 64 KiB or 16,384 words, and pages of scans and of the feed, wait their turn for it.
    Both limits fall as connections grow in number, to 16 KiB and 256 words with over 4,096.
@@ -168,3 +168,34 @@ Designs that would save hundreds of lines [all cost clients something](large-rep
 Open transactions whose clients have stalled are cut off 38 MiB at a time.
 
 Dirty reads wait side by side, for one round trip to their chain's tail. Only behind a run of reads of a [hot key](../docs/protocol.md#reads) do requests start later: when the first of that run has been answered, or after 20 ms.
+
+## Purchases before saves, and deadlines
+
+A flood of saves kept purchases waiting for seconds. There were three causes.
+
+1. **The Go client sent both on one connection,** whose replies keep their order. A TXN of 15 KiB or more now has its own.
+2. **They queued for the same turns at the window.** Small and large writes now each have a line.
+3. **Only a lone write could shrink the window.** Beside a client that pipelines, saves grew it eightfold, and each purchase waited for 4 MiB on every node. Now a late small write shrinks it too, while large ones have most of their line.
+
+One Go client made 5,000 purchases a second beside 1,000 callers that saved 100 KB as fast as they could, for 4 s. It shared four cores with five nodes, so the cores were the limit, and not the disk.
+
+| Each row adds to the last (measured) | Purchase median, ms | p99, ms | Saves a second |
+|---|---|---|---|
+| `a4e8176f` | 805, 788, 880 | 995, 1,035, 1,162 | 1,227, 1,241, 1,111 |
+| 1 | 120, 116, 127 | 485, 188, 242 | 975, 1,294, 1,044 |
+| 2 | 129, 127, 146, 131, 143 | 201, 219, 236, 205, 235 | 1,176, 1,176, 962, 1,099, 1,080 |
+| 3 | 45, 33 | 142, 68 | **745, 1,000** |
+
+The second gained nothing there, since only five connections saved. It counts when many do: in a test, 200 pipelined purchases start at once beside 40 savers that fill the window.
+The third costs saves a tenth to a third of their rate. **A purchase that is sent behind a save on one connection still waits for that save's reply,** as in `picket bench`.
+
+**A node refuses for load only if the client has asked it to,** with `PICKET DEADLINE` (P5). The options were (reasoned):
+
+| | |
+|---|---|
+| Refuse what has waited too long at the node | It has not: the seconds are spent in the sockets and in the client |
+| Refuse once a connection has had a backlog for some time, as CoDel does | A bulk load has one all the time, and would get errors where it gets none today |
+| Go by the time in a request ID | A retry is as old as its first try |
+| **The client names a time of day for its pipeline** | Built. It counts only when a write would have to wait, so a wrong clock fails nothing on an idle node |
+
+The Go client does not send it. It has at most 1,000 requests on a connection, and the rest leave its queue when their contexts end.

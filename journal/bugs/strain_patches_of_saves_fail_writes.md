@@ -1,6 +1,6 @@
 # Small patches of large values fail other writes
 
-Scripts: `strain_patches_of_saves_fail_writes`. **Open.** A fix was made, and undone.
+Scripts: `strain_patches_of_saves_fail_writes`. **Fixed,** at the second attempt.
 
 - **Found by** independent testing of `07516e4a`, in its part `strain`.
 - **How it showed.** Promise (docs/commands.md, Overload; docs/runbook.md, PicketRequestsFailing): load alone causes no error; a
@@ -21,4 +21,8 @@ Scripts: `strain_patches_of_saves_fail_writes`. **Open.** A fix was made, and un
   in each of four runs, on four shared cores.
 - **Why it was undone.** It caused [two](plumb_patches_hold_up_large_reads.md) [regressions](plumb_failover_holds_other_saves.md) that were mended, and [a third](plumb_forwarded_patches_fail.md) whose cause was not found.
   That one failed writes which `07516e4a` takes. This bug needs fewer clients, but the release has it too.
-- **Test.** `test/known/strain_patches_of_saves_fail_writes.py`, which is expected to fail.
+- **The fix.** The size is looked up before the write runs, in the memory of its client's own node (`Request.Rewrites`), so no run is thrown away.
+  A stuck window lets such writes pass only until 8 MiB of what they did not send are under way. Whole saves pass as before.
+  In two runs none of 1,086 and 1,181 patches failed, against 204 of 834, and the bystander's longest write took 0.03 s, against 2.1.
+- **What is left.** A script's patches are not charged. Nor is a patch of a value that the node has not in memory, or of a chain that it is not in, beyond its offset.
+- **Test.** `TestAPatchIsChargedForItsWholeValue`.
