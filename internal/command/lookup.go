@@ -9,7 +9,7 @@ import (
 )
 
 // Lookup is a read as far as its first key. If the read is one of the rows, a Lookup can answer it with no Request and
-// no execution. It never gives an error: whatever is unusual it declines, and a Request then starts from the words.
+// no execution. Whatever is unusual it declines, and a Request then starts from the words.
 // The zero Lookup is ready for Parse, and reusing one saves every allocation.
 type Lookup struct {
 	spec  *spec
@@ -71,24 +71,26 @@ func (l *Lookup) IsRow(words [][]byte, rights Rights, keys *acl.Keys) bool {
 	return keys == nil || keys.Allow(words[1], r.access)
 }
 
-// Answer appends the reply to a row, unless that is an error, may have to wait for expiry (E3), or is over so many bytes.
+// Answer appends the reply to a row, unless that may have to wait for expiry (E3), or is over so many bytes.
 // If it declines, what it has appended must be thrown away.
 func (l *Lookup) Answer(words [][]byte, key Stored, clock kv.Clock, p Protocol, most int, out []byte) (_ []byte, ok bool) {
 	r, start := l.spec.row, len(out)
 	stored, size := key.Value(nil)
 	h := parseHeader(stored, size >= 0)
-	if h.exists() && h.keyType != r.of || h.timed && mayBeDue(key, clock) {
+	if h.timed && mayBeDue(key, clock) {
 		return out, false
+	} else if h.exists() && h.keyType != r.of {
+		return AppendError(out, errWrongType.Error()), true
 	}
 	switch r.fetch {
 	case theBody:
 		if len(stored) < size {
-			return r.form.appendApart(out, key, size, 1, most)
+			return l.appendApart(out, key, size, 1, most)
 		}
 		out = r.form.show(h.body, h.exists()).encode(out, p)
 	case oneMember:
 		if stored, size = key.Value(l.field); len(stored) < size {
-			return r.form.appendApart(out, key, size, 0, most)
+			return l.appendApart(out, key, size, 0, most)
 		}
 		out = r.form.show(stored, size >= 0).encode(out, p)
 	case eachMember:
@@ -123,10 +125,15 @@ func mayBeDue(key Stored, clock kv.Clock) bool {
 }
 
 // appendApart appends a value that lies apart, less so many bytes at its start. It goes from its file straight to its place.
-func (f form) appendApart(out []byte, key Stored, size, skip, most int) (_ []byte, ok bool) {
+func (l *Lookup) appendApart(out []byte, key Stored, size, skip, most int) (_ []byte, ok bool) {
 	const framing = len("$1234567\r\n\r\n")
-	if f != asText || size+framing > most {
+	switch f := l.spec.row.form; {
+	case size+framing > most || f != asText && f != asLength:
 		return out, false
+	case f == asLength: // It is read all the same, so that damage shows as it does to a Request.
+		l.field = slices.Grow(l.field[:0], size)
+		key.CopyLater(l.field[:size], 0)
+		return AppendInt(out, int64(size-skip)), true
 	}
 	out = slices.Grow(appendNumber(out, '$', int64(size-skip)), size+len("\r\n"))
 	place := out[len(out)-skip:][:size]

@@ -41,17 +41,40 @@ func (l *Lookup) MayRun(words [][]byte) bool {
 // Run is Answer for any other short read of one key. It takes a Request, but one that no pipeline has to keep.
 // If it declines, any further try must get the same seed: see Request.seed.
 func (l *Lookup) Run(s *Scratch, words [][]byte, user *acl.User, seed uint64, key kv.Reader, clock kv.Clock, p Protocol, most int, out []byte) (_ []byte, ok bool) {
-	r, start := &s.request, len(out)
-	if r.Parse(words) != nil || r.OnlyKey() == nil {
+	if s.Prepare(words, user, seed) == nil || s.request.OnlyKey() == nil {
 		return out, false
+	}
+	return s.Run(key, clock, p, most, out)
+}
+
+// NamesSeveral reports whether the words are those of a short MGET or EXISTS of more than one key.
+// No glance shows those as of one instant, so its caller takes the steps of Run with another state.
+func (l *Lookup) NamesSeveral(words [][]byte) bool {
+	return len(words) > 2 && len(words) <= fewWords && (l.spec.name == "mget" || l.spec.name == "exists")
+}
+
+// Prepare parses a read for Run, and returns its kv keys, or nil if it is to get an error.
+func (s *Scratch) Prepare(words [][]byte, user *acl.User, seed uint64) [][]byte {
+	r := &s.request
+	if r.Parse(words) != nil {
+		return nil
 	}
 	r.user, r.seed, r.sink = user, seed, closedSink{}
 	if r.Permit(words) != nil {
-		return out, false
+		return nil
 	}
-	out = r.read(key, nil, clock, p, out)
+	return r.Keys()
+}
+
+// Run appends the reply to the read that has been prepared, unless that is an error or is over so many bytes.
+func (s *Scratch) Run(state kv.Reader, clock kv.Clock, p Protocol, most int, out []byte) (_ []byte, ok bool) {
+	r, start := &s.request, len(out)
+	out = r.read(state, nil, clock, p, out)
 	return out, r.execution.err == nil && out[start] != '-' && len(out)-start <= most
 }
+
+// Outgrown reports whether the last Run has stopped, since its reply was long.
+func (s *Scratch) Outgrown() bool { return s.request.execution.err == errSinkClosed }
 
 // SetSeed follows Parse, for a read that Run may have tried already.
 func (r *Request) SetSeed(seed uint64) { r.seed = seed }

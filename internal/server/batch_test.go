@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/resp"
 )
@@ -17,10 +18,20 @@ func TestReadsThatShareALookAtTheClockAreEachConfirmed(t *testing.T) { // R1
 			client := c.connect(node).send("SET a 1", "SET b 2").want("+OK", "+OK")
 			c.chains[0].hold()
 			c.chains[0].unconfirm.Store(1 << 30)
-			client.send("GET a", "GET b", "STRLEN a", "HLEN a", "EXISTS b", "PING", "GET a")
-			client.want("$1 1", "-UNAVAILABLE...", ":1", "-WRONGTYPE...", "-UNAVAILABLE...", "+PONG", "$1 1")
+			client.send("GET a", "GET b", "STRLEN a", "HLEN a", "EXISTS b", "PING", "GET a", "HLEN b", "MGET a a", "MGET b b")
+			client.want("$1 1", "-UNAVAILABLE...", ":1", "-WRONGTYPE...", "-UNAVAILABLE...", "+PONG", "$1 1", "-UNAVAILABLE...", "*2 $1 1 $1 1", "-UNAVAILABLE...")
 		})
 	}
+}
+
+func TestAReadOfSeveralKeysWaitsIfAnyIsDirty(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.dirty(t)
+		client := c.connect("b").send("MGET {b}clean b")
+		c.chains[0].wantWaiting(t, 1, 1)
+		c.chains[0].commit()
+		client.want("*2 $-1 $1 1")
+	})
 }
 
 func TestAQueuedReadKeepsItsWordsWhileTheInputMovesOn(t *testing.T) {
@@ -58,6 +69,15 @@ type blind struct{ backend.Replica }
 
 func (blind) Attach(backend.Glance) {}
 
+// A batch and a Request both take reads of several keys by a Peek. One that misses leaves them to a disk reader.
+func (blind) Peek(...[]byte) backend.Peek { return blindPeek{kv.NewMemory()} }
+
+type blindPeek struct{ kv.Reader }
+
+func (blindPeek) Missed() bool { return true }
+func (blindPeek) Err() error   { return nil }
+func (blindPeek) Close()       {}
+
 func TestAPipelineGetsTheSameRepliesOnTheShortPathAsOnTheGeneralOne(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
@@ -74,7 +94,8 @@ func TestAPipelineGetsTheSameRepliesOnTheShortPathAsOnTheGeneralOne(t *testing.T
 			script = append(script, pick("INCR "+key, "HINCRBY "+key+"h"+member+" 1", "SADD "+key+"s"+member, "DEL "+key+"s"))
 		default:
 			script = append(script, pick("GET "+key, "GET "+key+"h", "HGET "+key+"h"+member, "HGETALL "+key+"h", "HLEN "+key+"h",
-				"SISMEMBER "+key+"s"+member, "SMEMBERS "+key+"s", "HMGET "+key+"h f g", "TYPE "+key, "HGET "+key))
+				"SISMEMBER "+key+"s"+member, "SMEMBERS "+key+"s", "HMGET "+key+"h f g", "TYPE "+key, "HGET "+key,
+				"STRLEN "+key+pick("", "h"), pick("MGET ", "EXISTS ")+key+" "+pick(key, key+"h", "t1:{a}", "t2:{a}", "shared:{b}")+pick("", " "+key)))
 		}
 	}
 	var replies [2][]string

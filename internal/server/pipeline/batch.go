@@ -11,6 +11,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/server/resp"
+	"github.com/tallow-arcade/picket/internal/server/traffic"
 )
 
 // Batch is the next requests of a connection's input, which have been split and not yet consumed.
@@ -49,7 +50,8 @@ type request struct {
 	lookup  command.Lookup
 	glance  backend.Glance
 	ticket  chain.Ticket
-	end     int // of its reply in the output
+	end     int  // of its reply in the output
+	failed  bool // That is an error.
 }
 
 const (
@@ -223,7 +225,10 @@ func (p *Pipeline) AnswerReads(b *Batch, terms Terms) int {
 		if p.conn.FromNode {
 			p.stops.Admit(r.laneKey, false)
 		}
-		p.conn.Meter.CountLookup(&r.lookup, r.own, r.end-end, p.arrived, p.now)
+		if r.failed {
+			p.count(out.Bytes()[end:r.end], false)
+		}
+		p.conn.Meter.CountLookup(&r.lookup, r.own, &traffic.Reply{Arrived: p.arrived, Made: p.now, Bytes: r.end - end, Failed: r.failed})
 		end, consumed = r.end, consumed+r.size
 	}
 	b.next += count
@@ -243,7 +248,9 @@ func (p *Pipeline) answer(b *Batch, r *request, terms *Terms, number uint64, out
 		return nil, false
 	}
 	isRow := r.lookup.IsRow(r.own, terms.Rights, terms.User.Keys())
-	if !isRow && !r.lookup.MayRun(r.own) {
+	if !isRow && r.lookup.NamesSeveral(r.own) {
+		return p.answerSeveral(b, r, terms, number, out)
+	} else if !isRow && !r.lookup.MayRun(r.own) {
 		return nil, false
 	}
 	if r.ticket, ok = p.admitAtOnce(r.replica, r.lookup.Keys(), r.lookup.Slot()); !ok {
@@ -253,7 +260,9 @@ func (p *Pipeline) answer(b *Batch, r *request, terms *Terms, number uint64, out
 	if !r.glance.Open() {
 		return nil, false
 	}
-	if out = p.label(out, number); isRow {
+	out = p.label(out, number)
+	start := len(out)
+	if isRow {
 		out, ok = r.lookup.Answer(r.own, r.glance, r.replica, terms.Protocol, resp.Small, out)
 	} else {
 		out, ok = r.lookup.Run(&b.scratch, r.own, terms.User, p.seedOf(number), r.glance, r.replica, terms.Protocol, resp.Small, out)
@@ -262,7 +271,35 @@ func (p *Pipeline) answer(b *Batch, r *request, terms *Terms, number uint64, out
 	if isRow && ok && !sufficed { // Its value is not in the page cache.
 		p.turnedBack = turnedBack{number, readDisk}
 	}
+	r.failed = ok && out[start] == '-'
 	return out, ok && sufficed
+}
+
+// answerSeveral is answer for a read of several keys, which it takes as of one instant.
+func (p *Pipeline) answerSeveral(b *Batch, r *request, terms *Terms, number uint64, out []byte) (_ []byte, ok bool) {
+	keys := b.scratch.Prepare(r.own, terms.User, 0)
+	if keys == nil {
+		return nil, false
+	}
+	if r.ticket, ok = p.admitAtOnce(r.replica, keys, r.lookup.Slot()); !ok {
+		p.turnedBack = turnedBack{number, readMemory}
+		return nil, false
+	}
+	state := r.replica.Peek(keys...)
+	defer state.Close()
+	out, ok = b.scratch.Run(state, r.replica, terms.Protocol, resp.Small, p.label(out, number))
+	r.failed = false
+	p.work += len(keys) / 4
+	switch {
+	case state.Err() != nil:
+	case b.scratch.Outgrown():
+		p.turnedBack = turnedBack{number, readLarge}
+	case state.Missed():
+		p.turnedBack = turnedBack{number, readDisk}
+	default:
+		return out, ok
+	}
+	return nil, false
 }
 
 // seedOf decides a read's random picks. It goes by the request's number, so a read that is split again picks the same.

@@ -153,17 +153,17 @@ func (m *Meter) CountData(request *command.Request, call Request, words [][]byte
 	}
 }
 
-// CountLookup is CountData for a read that a batch has answered, whose reply takes so many bytes.
-func (m *Meter) CountLookup(read *command.Lookup, words [][]byte, bytes int, arrived, made time.Duration) {
-	reply, size := Reply{Arrived: arrived, Made: made, Bytes: bytes}, 0
-	if took := m.count(read.Name(), &reply); took >= slowRead {
+// CountLookup is CountData for a read that a batch has answered.
+func (m *Meter) CountLookup(read *command.Lookup, words [][]byte, reply *Reply) {
+	size := 0
+	if took := m.count(read.Name(), reply); took >= slowRead {
 		m.logIfSlow(words, slowRequest{key: words[1]}, nil, took, slowRead)
 	}
 	for _, word := range words {
 		size += len(word)
 	}
-	if draw := m.draw(); m.isSampled(draw, size+bytes, made) {
-		m.sample(draw, read.Name(), words[1], read.Slot(), false, size, &reply)
+	if draw := m.draw(); m.isSampled(draw, size+reply.Bytes, reply.Made) {
+		m.sample(draw, read.Name(), words[1], read.Slot(), false, size, reply)
 	}
 }
 
