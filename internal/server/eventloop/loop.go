@@ -245,8 +245,11 @@ func (l *Loop) poll(w *worker) bool {
 		if !l.onBeat || !t.waitsForBeat {
 			l.coalescer.noteInput(l.now, &t.inputAt)
 		}
-		l.schedule(t)
+		if !l.putOff(t) {
+			l.schedule(t)
+		}
 	}
+	l.releaseWriters()
 	if sync { // after the links, whose entries it is to have
 		l.schedule(l.beginSync)
 	}
@@ -342,6 +345,7 @@ func (l *Loop) run(t *Task) role {
 		l.crew.noteWork(l.now, l.now-t.started)
 	}
 	l.pace.NoteRequests(t.requests)
+	t.writing.endRun(t.requests)
 	t.requests, t.waitsForBeat = 0, t.patient
 	l.running = slices.DeleteFunc(l.running, func(other *Task) bool { return other == t })
 	t.role = notRunning

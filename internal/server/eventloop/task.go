@@ -20,6 +20,8 @@ type Task struct {
 	patient  bool
 	requests int // in this run, while it was patient
 
+	writing writing
+
 	// The loop's lock guards these.
 	run          func() // nil before Start and after End
 	woken        bool   // since its last run began

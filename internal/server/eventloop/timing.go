@@ -16,6 +16,7 @@ type timing struct {
 	dayAtEpoch          time.Duration // the time of day at which the loop's clock was 0
 	onBeat              bool          // the patient connections are read only on the beat
 	exchange, beginSync *Task
+	writers             []*Task // whose input waits for the round
 }
 
 // KeepRounds has the loop run a busy node's rounds: see pace.Schedule. It must come before any task starts.

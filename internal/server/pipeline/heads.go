@@ -15,6 +15,9 @@ const maxHandover = 16
 
 func (p *Pipeline) sendToHead(c *call) {
 	c.replica.Expect(c.Keys())
+	if c.Writes && !p.conn.FromNode && c.input.bytes <= keptInCall {
+		p.conn.Task.NoteWrite()
+	}
 	if p.handover.calls = append(p.handover.calls, c); len(p.handover.calls) == maxHandover {
 		p.handOver()
 	}
