@@ -234,6 +234,7 @@ func (l *Loop) poll(w *worker) bool {
 		return !l.ready.empty()
 	}
 	beat, sync := l.keepTime()
+	hold := l.holdsWrites()
 	if p := l.poller; p != nil {
 		patientToo := l.onBeat && (beat || l.coalescer.more)
 		l.mu.Unlock()
@@ -241,15 +242,18 @@ func (l *Loop) poll(w *worker) bool {
 		l.relock()
 	}
 	l.coalescer.polledAt = l.now
+	hold = hold && l.holdsWrites() // Another worker may have begun or ended the round's turn meanwhile.
 	for _, t := range w.events.tasks {
 		if !l.onBeat || !t.waitsForBeat {
 			l.coalescer.noteInput(l.now, &t.inputAt)
 		}
-		if !l.putOff(t) {
+		if !hold || !l.putOff(t) {
 			l.schedule(t)
 		}
 	}
-	l.releaseWriters()
+	if !hold {
+		l.releaseWriters()
+	}
 	if sync { // after the links, whose entries it is to have
 		l.schedule(l.beginSync)
 	}

@@ -1,10 +1,11 @@
 package eventloop
 
-// A connection counts as one for writes after so many in a row.
-const writesInARow = 32
+// A connection counts as one for writes after writesInARow. One that brings over mostAtOnce gains little from larger
+// batches, which would hold up the reads.
+const writesInARow, mostAtOnce = 256, 16
 
 // writing tells whether a connection's input may wait for the round, because it only brings writes for this node's heads.
-// Their entries would wait for the exchange anyway. Read and run together, they share the system calls, and find the
+// Most of their entries would wait for the exchange anyway. Read and run together, they share the system calls, and find the
 // code and its data in the processor's caches.
 type writing struct {
 	inRun  int // the task's function counts these
@@ -17,7 +18,7 @@ func (t *Task) NoteWrite() { t.writing.inRun++ }
 
 // endRun takes the number of requests that a run has counted, which is 0 unless the task is patient.
 func (w *writing) endRun(requests int) {
-	if requests > w.inRun {
+	if requests > min(w.inRun, mostAtOnce) {
 		w.inARow = 0
 	} else {
 		w.inARow = min(w.inARow+requests, writesInARow)
@@ -27,7 +28,7 @@ func (w *writing) endRun(requests int) {
 
 // putOff keeps a task that has input for the round's next turn, if it may wait for that. A wake still runs it at once.
 func (l *Loop) putOff(t *Task) bool {
-	if !l.holdsWrites() || !t.waitsForBeat || t.writing.inARow < writesInARow || t.InputEnded() {
+	if !t.waitsForBeat || t.writing.inARow < writesInARow || t.InputEnded() {
 		return false
 	}
 	if !t.writing.listed {
@@ -37,11 +38,7 @@ func (l *Loop) putOff(t *Task) bool {
 	return true
 }
 
-// releaseWriters follows each poll.
 func (l *Loop) releaseWriters() {
-	if l.holdsWrites() {
-		return
-	}
 	for _, t := range l.writers {
 		t.writing.listed = false
 		l.schedule(t)

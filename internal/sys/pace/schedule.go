@@ -1,9 +1,6 @@
 package pace
 
-import (
-	"os"
-	"time"
-)
+import "time"
 
 const (
 	// LongestBeat is how long a client's input may wait to be read. One of 1.25 ms or more saves a few percent
@@ -83,12 +80,8 @@ func (s *Schedule) OnBeat() bool { return s.reads.on }
 // InRounds reports whether entries and syncs wait for their round.
 func (s *Schedule) InRounds() bool { return s.inRounds }
 
-// HoldsWrites reports whether a write that ran now would do nothing but wait for the next exchange.
-func (s *Schedule) HoldsWrites() bool {
-	return s.inRounds && (s.stage == synced && variant != "" || variant == "A" && s.stage == exchanged)
-}
-
-var variant = os.Getenv("HEAD_VARIANT")
+// HoldsWrites reports whether clients' writes are best left unread until the turn before the next exchange.
+func (s *Schedule) HoldsWrites() bool { return s.inRounds && s.stage != inTurn }
 
 // Beat reports whether a beat has come, and whether the log's sync begins with it.
 func (s *Schedule) Beat(now time.Duration) (beat, sync bool) {
