@@ -43,6 +43,8 @@ type NodeCommand struct {
 	Cache    ByteSize `placeholder:"SIZE" help:"Memory for caching data. The node uses at most about 1 GB more (default: nearly half of the machine's or container's memory)."`
 	CopyRate ByteSize `default:"200MiB" help:"The most that this node sends in a second to new replicas, and to backups, and that it receives. Less while its disk is slow."`
 
+	MaxClients int `placeholder:"N" help:"The most connections from clients, up to three quarters of the limit on open files (default: half of that limit, or 50000 if that is less)."`
+
 	ScrubEvery time.Duration `default:"168h" help:"How often each chain's replicas are read in full and compared; 0 for never. Give every node the same."`
 
 	// A FeedRetention of 0 saves 4% of the bytes written and under 2% of the CPU (journal/feed.md). The feed is kept since history cannot
@@ -63,6 +65,9 @@ type NodeCommand struct {
 func (c *NodeCommand) Validate() error {
 	if c.Round < 0 || c.Round > 25*time.Millisecond {
 		return errors.New("--round must be from 0 to 25ms, since a write waits about four times as long")
+	}
+	if c.MaxClients < 0 {
+		return errors.New("--max-clients must not be negative")
 	}
 	return nil
 }
@@ -86,6 +91,9 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	hangups := catchHangups()
 	addr, err := c.Listen.advertised(c.Advertise)
 	if err != nil {
+		return err
+	}
+	if err := footprint.AllowClients(c.MaxClients); err != nil {
 		return err
 	}
 	network, err := c.secure(c.Listen, addr, false, c.relayed(env.Network))

@@ -80,6 +80,7 @@ type Server struct {
 	shared       *pipeline.Shared
 	commands     *redis.Node
 	catalogLinks *forward.Links
+	handshakes   *handshakes
 	// stopping ends with Shutdown.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -108,6 +109,7 @@ func New(options Options) *Server {
 		closed:  traffic.NewStats(),
 
 		closedCalls: map[string]traffic.Calls{},
+		handshakes:  newHandshakes(),
 	}
 	s.shared.Observers.LatePeer = s.LatePeer
 	s.stopping, s.stop = context.WithCancel(context.Background())
@@ -183,7 +185,7 @@ func (s *Server) admit(socket net.Conn, port view.Port) (*conn, error) {
 	}
 	s.conns[c] = struct{}{}
 	s.serving.Add(1)
-	c.task.Start(c.start)
+	c.start()
 	return c, nil
 }
 

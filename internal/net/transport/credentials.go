@@ -62,6 +62,7 @@ type identity struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
 	expiry      time.Time
+	forClients  *tls.Config
 }
 
 // LoadAuthorities reads a file of CA certificates.
@@ -167,6 +168,7 @@ func loadIdentity(dir string, roles []Role) (c *identity, err error) {
 			c.expiry = first.NotAfter
 		}
 	}
+	c.forClients = c.configureForClients()
 	return c, err
 }
 
@@ -178,9 +180,23 @@ func (c *Credentials) Expiry() time.Time { return c.current.Load().expiry }
 
 // ForClients configures a node's client ports. Clients prove themselves with AUTH.
 func (c *Credentials) ForClients() *tls.Config {
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		return &c.current.Load().certificate, nil
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		return c.current.Load().forClients, nil
 	}}
+}
+
+// configureForClients lets clients resume their sessions. One that does so is shown no certificate,
+// so each certificate has its own keys for tickets, and those open nothing once it has expired.
+func (c *identity) configureForClients() *tls.Config {
+	config := &tls.Config{Certificates: []tls.Certificate{c.certificate}}
+	config.WrapSession = config.EncryptTicket
+	config.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
+		if time.Now().After(c.expiry) {
+			return nil, nil
+		}
+		return config.DecryptTicket(ticket, state)
+	}
+	return config
 }
 
 // mutual configures either end of a connection whose other end must have one of the roles.

@@ -29,7 +29,7 @@ import (
 type poller struct {
 	sockets int
 	bell    int // is among the sockets, and ends a wait
-	urgent  int // another instance, with those of the sockets whose input ends a sleep
+	urgent  int // another instance, with those of the sockets whose input ends a sleep, and is found first
 	// patient is a third, with sockets that the first does not have. The first watches it, except between beats.
 	patient int
 	// gate is a fourth, which Go's poller watches, and which watches the first during park alone.
@@ -56,13 +56,19 @@ const (
 type events struct {
 	tasks []*Task // that have input
 	found []unix.EpollEvent
-	room  [2 * mostEvents]unix.EpollEvent
+	room  [3 * mostEvents]unix.EpollEvent
 }
 
 // mostEvents are taken from an instance at a time.
 const mostEvents = 256
 
 func (e *events) full() bool { return len(e.found) >= mostEvents }
+
+// add takes up to so many events from another instance.
+func (e *events) add(epoll, most int) {
+	n := len(e.found)
+	e.found = e.room[:n+len(epollNow(epoll, e.room[n:n+most]))]
+}
 
 func serialOf(event unix.EpollEvent) uint64 { return uint64(uint32(event.Fd)) | uint64(event.Pad)<<32 }
 
@@ -199,9 +205,12 @@ func (p *poller) poll(e *events, patientToo bool) {
 		return
 	}
 	e.found = epollNow(p.sockets, e.room[:mostEvents])
+	crowded := e.full()
 	if patientToo || slices.ContainsFunc(e.found, func(event unix.EpollEvent) bool { return serialOf(event) == patientSerial }) {
-		n := len(e.found)
-		e.found = e.room[:n+len(epollNow(p.patient, e.room[n:]))]
+		e.add(p.patient, 2*mostEvents-len(e.found))
+	}
+	if crowded { // The urgent may be behind thousands.
+		e.add(p.urgent, mostEvents)
 	}
 	// The urgent come first, since what they bring may let the others answer more.
 	for _, urgent := range [...]bool{true, false} {
@@ -296,7 +305,7 @@ func (l *Loop) add(s *socket) (err error) {
 	s.poller, s.serial = p, p.lastSerial
 	if s.task.urgent {
 		s.serial |= urgentBit
-		control(p.urgent, unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN) // Should that fail, its input only waits a little.
+		controlAs(s.serial, p.urgent, unix.EPOLL_CTL_ADD, s.fd, unix.EPOLLIN) // Should that fail, its input only waits a little.
 	}
 	if err = s.join(p.sockets); err == nil {
 		p.conns[s.serial] = s

@@ -48,6 +48,7 @@ type Loop struct {
 
 	mu       sync.Mutex
 	now      time.Duration
+	turnEnds time.Duration // the leader's
 	ready    queues
 	running  []*Task     // those that have not detached
 	asleep   bool        // the leader waits for input, and must be interrupted for anything else
@@ -106,10 +107,16 @@ func (l *Loop) lead() {
 	w := &worker{role: leader}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	// It first ends the turn of the leader that it replaces. A pause after each task that detaches would leave little time for work.
+	l.readClock()
+	if !l.ready.empty() && !l.work(w, l.turnEnds) {
+		return
+	}
 	for !l.closed {
 		l.pause(l.ready.empty())
 		l.poll(w)
-		if !l.work(w) {
+		l.turnEnds = l.now + timeSlice
+		if !l.work(w, l.turnEnds) {
 			return
 		}
 	}
@@ -122,7 +129,7 @@ func (l *Loop) help() {
 	w := &worker{role: helper}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for !l.closed && l.work(w) {
+	for !l.closed && l.work(w, l.now+timeSlice) {
 		if l.ready.empty() && !l.closed {
 			l.rest()
 		} else if l.freeCores() < spareCores {
@@ -257,10 +264,10 @@ func (l *Loop) poll(w *worker) bool {
 	return !l.ready.empty()
 }
 
-// work is a worker's turn. It runs tasks for a time slice, or until none is ready and no socket has input.
+// work is a worker's turn. It runs tasks until its end, or until none is ready and no socket has input.
 // It returns false if a task has detached, and taken the goroutine with it.
-func (l *Loop) work(w *worker) (stillWorker bool) {
-	for end := l.now + timeSlice; !l.ready.empty() || l.coalescer.rest(l.now) <= 0 && l.poll(w); {
+func (l *Loop) work(w *worker, end time.Duration) (stillWorker bool) {
+	for !l.ready.empty() || l.coalescer.rest(l.now) <= 0 && l.poll(w) {
 		if l.now >= end {
 			return true
 		}
@@ -344,14 +351,19 @@ func (l *Loop) run(t *Task) role {
 	l.pace.NoteRequests(t.requests)
 	t.requests, t.waitsForBeat = 0, t.patient
 	l.running = slices.DeleteFunc(l.running, func(other *Task) bool { return other == t })
+	l.endRun(t)
+	l.maybeExchange()
+	return as
+}
+
+// endRun queues a task again if it has been woken during its run.
+func (l *Loop) endRun(t *Task) {
 	t.role = notRunning
 	if t.woken {
 		t.woken = false
 		l.schedule(t)
 		l.interrupt()
 	}
-	l.maybeExchange()
-	return as
 }
 
 // detach replaces the worker that runs a task.

@@ -49,6 +49,21 @@ func (t *Task) Start(run func()) {
 	t.Wake()
 }
 
+// StartDetached is Start for a new task whose first run would detach at once. That run takes no worker from the loop.
+// The next counts as heavy, so that a crowd of such tasks cannot hold up the others.
+func (t *Task) StartDetached(run func()) {
+	l := t.loop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t.run, t.role, t.took = run, detached, timeSlice
+	go func() {
+		run()
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.endRun(t)
+	}()
+}
+
 // Wake has the task run soon, or again if it is running. Any goroutine may call it.
 func (t *Task) Wake() { t.wake(false) }
 

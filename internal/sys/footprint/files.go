@@ -1,7 +1,9 @@
 package footprint
 
 import (
+	"fmt"
 	"math"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -14,10 +16,34 @@ type Files struct {
 	Strangers int
 }
 
+// usualClients bounds the default, since each connection also takes memory.
+const usualClients = 50_000
+
+// allowedClients is what AllowClients was given, or 0.
+var allowedClients atomic.Int64
+
+// AllowClients sets the clients' share for the whole process, before it opens its store. 0 stands for the default.
+func AllowClients(clients int) error {
+	if files := fileLimit(); clients > files/4*3 {
+		return fmt.Errorf("cannot allow %d clients: they may have three quarters of the limit on open files, which is %d; raise that limit", clients, files)
+	}
+	allowedClients.Store(int64(clients))
+	return nil
+}
+
 // OpenFiles returns the shares of this process's limit, which Go has already raised as far as it may.
-func OpenFiles() Files {
+func OpenFiles() Files { return shareFiles(fileLimit(), int(allowedClients.Load())) }
+
+func shareFiles(files, clients int) Files {
+	if clients == 0 {
+		clients = min(files/2, usualClients)
+	}
+	files = min(files, 2*(files-clients)) // If the clients have over half, the other shares shrink to fit.
+	return Files{Clients: clients, Tables: min(files/8, 8192), Strangers: min(files/16, 4096)}
+}
+
+func fileLimit() int {
 	limit := syscall.Rlimit{Cur: 1024} // the usual one, should the call fail
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	files := int(min(limit.Cur, math.MaxInt32))
-	return Files{Clients: min(files/2, 10_000), Tables: min(files/8, 8192), Strangers: min(files/16, 4096)}
+	return int(min(limit.Cur, math.MaxInt32))
 }
