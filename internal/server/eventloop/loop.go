@@ -31,8 +31,6 @@ import (
 const (
 	// timeSlice is how long a task runs before others get their turn, and how long a worker's turn lasts.
 	timeSlice = 250 * time.Microsecond
-	// longestTurn is the leader's: see beginTurn.
-	longestTurn = 10 * time.Millisecond
 	// pollAmidBeat is how often the other sockets are polled while a beat's tasks run.
 	pollAmidBeat = 100 * time.Microsecond
 	// missedAfter is how late a beat is when a helper takes the leader to be held up.
@@ -53,7 +51,6 @@ type Loop struct {
 	turnEnds time.Duration // the leader's
 	ready    queues
 	running  []*Task     // those that have not detached
-	starting int         // those in a run that StartDetached began
 	asleep   bool        // the leader waits for input, and must be interrupted for anything else
 	poller   *poller     // nil until a connection needs one
 	watchdog *time.Timer // nil while nothing has run for a whole period
@@ -110,32 +107,22 @@ func (l *Loop) lead() {
 	w := &worker{role: leader}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	// It first ends the turn of the leader that it replaces. A pause after each task that detaches would leave little time for work.
 	l.readClock()
+	if !l.ready.empty() && !l.work(w, l.turnEnds) {
+		return
+	}
 	for !l.closed {
-		// A new leader first ends the turn of the last. A pause after each task that detaches would leave little time for work.
-		if l.ready.empty() || l.now >= l.turnEnds {
-			l.beginTurn()
-		}
+		l.pause(l.ready.empty())
 		l.poll(w)
-		if !l.work(w, min(l.now+timeSlice, l.turnEnds)) {
+		l.turnEnds = l.now + timeSlice
+		if !l.work(w, l.turnEnds) {
 			return
 		}
 	}
 	if l.poller != nil {
 		l.unlocked(l.poller.close)
 	}
-}
-
-// beginTurn pauses. A crowd of tasks that start detached can keep the leader from its core
-// for far longer than a time slice, so it then gets as long a turn as they had.
-func (l *Loop) beginTurn() {
-	before, idle := l.now, l.ready.empty()
-	l.pause(idle)
-	turn := timeSlice
-	if !idle && l.starting > 0 {
-		turn = max(turn, min(l.now-before, longestTurn))
-	}
-	l.turnEnds = l.now + turn
 }
 
 func (l *Loop) help() {

@@ -56,12 +56,10 @@ func (t *Task) StartDetached(run func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t.run, t.role, t.took = run, detached, timeSlice
-	l.starting++
 	go func() {
 		run()
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.starting--
 		l.endRun(t)
 	}()
 }
