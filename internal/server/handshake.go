@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"io"
+	"net"
 	"runtime"
 	"sync"
 	"time"
@@ -13,6 +14,8 @@ import (
 const (
 	// coresPerHandshake is how many cores the process must have for each handshake that computes.
 	coresPerHandshake = 4
+	// acceptedPerTurn new connections take about as long to set up as one handshake does.
+	acceptedPerTurn = 8
 	// Go's timers cannot keep a pause under shortestPause. A turn of over longestPause was held up by something else.
 	shortestPause, longestPause = time.Millisecond, 10 * time.Millisecond
 )
@@ -75,6 +78,20 @@ func (h *handshakes) pass(lasted time.Duration) {
 	}
 	(*queue)[0].Wake()
 	*queue = (*queue)[1:]
+}
+
+// admit sets up new connections in turns too, until the channel is closed. It is quicker than the
+// handshakes, so a crowd waits here and not in the kernel's backlog, which drops those that do not fit.
+func (h *handshakes) admit(accepted <-chan net.Conn, setUp func(net.Conn)) {
+	for socket := range accepted {
+		h.take(true)
+		began := time.Now()
+		setUp(socket)
+		for range len(accepted) {
+			setUp(<-accepted)
+		}
+		h.pass(time.Since(began))
+	}
 }
 
 // handshake is one connection's place among the handshakes.

@@ -128,11 +128,20 @@ func New(options Options) *Server {
 // Serve accepts clients on view.HeadPort or view.ReplicaPort. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener, port view.Port) error {
 	context.AfterFunc(s.stopping, func() { listener.Close() })
+	serve := func(socket net.Conn) { s.serve(socket, port) }
+	if s.TLS != nil {
+		accepted := make(chan net.Conn, acceptedPerTurn)
+		var admitting sync.WaitGroup
+		admitting.Go(func() { s.handshakes.admit(accepted, func(socket net.Conn) { s.serve(socket, port) }) })
+		defer admitting.Wait()
+		defer close(accepted)
+		serve = func(socket net.Conn) { accepted <- socket }
+	}
 	for {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.serve(socket, port) // In this goroutine, or the sockets that wait to be refused could use up the files.
+			serve(socket) // Few wait at a time, or the sockets that are to be refused could use up the files.
 		case s.stopping.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
