@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -15,15 +18,26 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
+func addUser(t *testing.T, c *cluster.Cluster, args ...string) {
+	user := exec.Command(clustertest.Binary(t), append([]string{"user", "--password-stdin"}, args...)...)
+	user.Stdin = strings.NewReader(c.Access().Password)
+	line, err := user.Output()
+	must(t, err)
+	path := filepath.Join(filepath.Dir(c.Access().AdminCerts), "users")
+	must(t, os.WriteFile(path, append([]byte(readFile(t, path)), line...), 0o600))
+	hangUp(t, "reloaded the users", c.Nodes()...)
+}
+
+func passesLibrary(days int) string {
+	return fmt.Sprintf("#!lua name=passes\nredis.register_function('extend', function(keys, args) redis.call('HINCRBY', keys[1], args[1], %d) end)", days)
+}
+
+//ci:long
 func TestAReceiptRunsCodeAtItsPlayer(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 4, TLS: true, Settings: view.Settings{Chains: 4, Replicas: 2}})
-	addTenants(t, c, map[string]string{"admin": "~* +@all", "t1": "~t1:* +txn +transfer +eval +evalsha +fcall +@read +@connection +cluster"})
-	ctx, admin, store := clustertest.Context(t), dialAs(t, c, "admin"), dialAs(t, c, "t1")
-	load := func(days int) {
-		const library = "#!lua name=passes\nredis.register_function('extend', function(keys, args) redis.call('HINCRBY', keys[1], args[1], %d) end)"
-		must(t, admin.LoadFunctions(ctx, fmt.Sprintf(library, days)))
-	}
+	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: 2, TLS: true, Settings: view.Settings{Chains: 4, Replicas: 2}})
+	addUser(t, c, "t1", "txn-only", "--rules", "~t1:*")
+	ctx, admin, store := clustertest.Context(t), dialAs(t, c, cluster.Writer), dialAs(t, c, "t1")
 	const receipts = 20 // They fall on every chain.
 	receipt := func(n int) string { return fmt.Sprintf("t1:{receipt:%d}", n) }
 	passes, wallet := []string{"t1:{p:42}:passes"}, "t1:{p:42}:wallet"
@@ -35,7 +49,7 @@ func TestAReceiptRunsCodeAtItsPlayer(t *testing.T) {
 		t.Errorf("with no library: %v", err)
 	}
 	for _, days := range []int{30, 1000} { // The second time, each is a repeat.
-		load(days)
+		must(t, admin.LoadFunctions(ctx, passesLibrary(days)))
 		for n := range receipts {
 			must(t, store.Transfer(ctx, pay(n)))
 		}
@@ -51,21 +65,16 @@ func TestAReceiptRunsCodeAtItsPlayer(t *testing.T) {
 		t.Errorf("writing another tenant's key: %v", err)
 	}
 
-	stock := redis.NewClient(&redis.Options{Addr: c.NodeAddrs()[0], TLSConfig: c.Access().TLS, Username: "admin", Password: c.Access().Password})
+	stock := redis.NewClient(&redis.Options{Addr: c.NodeAddrs()[0], TLSConfig: c.Access().TLS, Username: cluster.Writer, Password: c.Access().Password})
 	defer stock.Close()
-	home := ""
-	for n := 0; home == ""; n++ { // A stock client's node is the head of some chain.
-		if members, err := c.Members(ctx, receipt(n)); err != nil || n > 100 {
-			t.Fatal("the first node heads no chain", err)
-		} else if members[0] == c.Nodes()[0] {
-			home = receipt(n)
-		}
-	}
-	sha, err := stock.ScriptLoad(ctx, "redis.call('INCR', KEYS[1])").Result()
-	must(t, err)
+	var sha string
+	eventually(t, func(ctx context.Context) (err error) {
+		sha, err = stock.ScriptLoad(ctx, "redis.call('INCR', KEYS[1])").Result()
+		return err
+	})
 	for range 2 {
 		eventually(t, func(ctx context.Context) error {
-			return stock.Do(ctx, "TRANSFER", home, "bonus", 4, "EVALSHA", sha, 1, wallet).Err()
+			return stock.Do(ctx, "TRANSFER", receipt(1), "bonus", 4, "EVALSHA", sha, 1, wallet).Err()
 		})
 		must(t, stock.ScriptFlush(ctx).Err())
 	}
@@ -74,6 +83,35 @@ func TestAReceiptRunsCodeAtItsPlayer(t *testing.T) {
 		t.Errorf("the player has %d coins: %v", coins, err)
 	}
 	if days, err := store.HGetInt(ctx, passes[0], "season-9"); days != 30*receipts {
+		t.Errorf("the pass has %d days: %v", days, err)
+	}
+}
+
+//ci:long
+func TestAPendingFunctionOutlastsItsLibraryAndItsHead(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, twoChains)
+	ctx, store := clustertest.Context(t), dial(t, c)
+	must(t, store.LoadFunctions(ctx, passesLibrary(30)))
+	gift := leavePending(t, clustertest.Binary(t), c)
+	if c.ChainOf(gift.home) != 0 {
+		t.Fatal("the libraries' chain is down")
+	}
+	passes := gift.away + "passes"
+	pay := client.NewTransferWithID(gift.home, "pay").FCall("extend", []string{passes}, "season-9")
+	must(t, store.StartTransfer(ctx, pay))
+	must(t, store.LoadFunctions(ctx, passesLibrary(1000)))
+
+	members, err := c.Members(ctx, gift.home)
+	must(t, err)
+	members[0].Kill()
+	for _, p := range c.Nodes() {
+		if !p.Running() {
+			must(t, p.Start())
+		}
+	}
+	must(t, store.Transfer(ctx, pay))
+	if days, err := store.HGetInt(ctx, passes, "season-9"); days != 30 {
 		t.Errorf("the pass has %d days: %v", days, err)
 	}
 }

@@ -206,3 +206,29 @@ func TestARehearsalHasAllThatAScriptMayUse(t *testing.T) {
 		t.Error("the script has missed its key")
 	}
 }
+
+func TestARestoreIntoOtherChainsKeepsAScriptsRules(t *testing.T) {
+	const line = "TRANSFER t1:{r} id NOWAIT 4 EVAL redis.call('INCR','t2:{p}coins') 1 t1:{p}coins"
+	d, restored := newDB(t), newDB(t)
+	d.sendAs("~t1:* +@all", line)
+	reposting := NewReposting(view.Layout{{Range: view.Range{Last: view.SlotCount - 1}}}, 1)
+	if _, _, err := reposting.Add(d.pending()[0], nil); err != nil {
+		t.Fatal(err)
+	}
+	restored.state.Apply(reposting.Rows(0))
+	restored.finishAll()
+	if got := restored.say("OUTCOME t1:{r} id"); !strings.HasPrefix(got, "-ERR ACL failure in script") {
+		t.Errorf("it ends with %s", got)
+	}
+}
+
+func TestADoubtOfTheTimeEndsAScriptThatAsksForIt(t *testing.T) {
+	d := newDB(t)
+	d.want("TRANSFER {r} id NOWAIT 4 EVAL redis.call('SET',KEYS[1],redis.call('TIME')[1]) 1 {p}paid", "+PENDING")
+	d.doubt = kv.Doubt{Span: 1 << 30, Bound: kv.Contested}
+	if reply := d.append(nil, Patient(d.pending()[0].Delivery(0, 0))); !strings.Contains(string(reply), ErrInEscrow.Error()) || len(d.effects) > 0 {
+		t.Errorf("a delivery that may wait gets %q", reply)
+	}
+	d.finishAll()
+	d.want("OUTCOME {r} id", "-"+errTimeInDoubt.Error(), "DBSIZE", ":0")
+}
