@@ -19,10 +19,13 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
-// buildExamples returns the command of each language's example.
-func buildExamples(t *testing.T) map[string][]string { return buildExamplesOf(t, "..") }
+// buildExamples returns the command of each language's example of a purchase.
+func buildExamples(t *testing.T) map[string][]string {
+	packages := installPackages(t)
+	return map[string][]string{"python": packages.program("python", "buy"), "typescript": packages.program("typescript", "buy")}
+}
 
-// buildExamplesOf is buildExamples for the checkout at root.
+// buildExamplesOf is buildExamples for a checkout of the last release, whose examples need no package.
 func buildExamplesOf(t *testing.T, root string) map[string][]string {
 	built := t.TempDir()
 	modules, err := filepath.Abs("clients/node_modules")
@@ -119,12 +122,13 @@ func TestExamplesEndWhenNodesDie(t *testing.T) {
 	host, port, _ := net.SplitHostPort(members[1].Addr)
 
 	// The head dies between two purchases of one client.
-	const story = `import sys; sys.path.append("../examples/python"); from buy import *
-store = Store(sys.argv[1], int(sys.argv[2]))
+	const story = `import sys; from buy import *
+store = Store(f"{sys.argv[1]}:{sys.argv[2]}")
 print(buy(store, "42", "first", "sword", 300), flush=True)
 sys.stdin.read()
 print(buy(store, "42", "second", "sword", 300))`
-	python := exec.CommandContext(ctx, "/usr/bin/python3", "-B", "-c", story, host, port)
+	python := exec.CommandContext(ctx, examples["python"][0], "-c", story, host, port)
+	python.Dir = filepath.Dir(examples["python"][1])
 	in, _ := python.StdinPipe()
 	out, _ := python.StdoutPipe()
 	must(t, python.Start())
@@ -138,7 +142,7 @@ print(buy(store, "42", "second", "sword", 300))`
 
 	c.KillAll()
 	argv := slices.Concat(examples["typescript"], []string{host, port, "42", "third", "sword", "300", "3"})
-	if said, _ := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); !strings.Contains(string(said), "InDoubt") {
+	if said, _ := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); !strings.HasPrefix(string(said), "Unavailable: ") {
 		t.Errorf("with no node left, TypeScript said %q", said)
 	}
 }
