@@ -2,9 +2,13 @@
 import { Command, type Cluster } from "ioredis";
 import { Denied, InDoubt, Unavailable, judge, type Failure } from "./errors.js";
 
-/** ioredis does not know where these commands have their key, and sends one again, unseen, when a connection breaks. */
+/**
+ * ioredis does not know where these commands have their key. It also queues one while it connects, and sends it again when a
+ * connection breaks. So an Attempt counts its copies, and once it is given up it goes out only as a PING.
+ */
 class Attempt extends Command {
   sent = 0;
+  givenUp = false;
 
   constructor(private readonly key: Buffer, [name, ...args]: Buffer[]) {
     super(String(name), args);
@@ -15,6 +19,7 @@ class Attempt extends Command {
   }
 
   override toWritable(socket: object): string | Buffer {
+    if (this.givenUp) return "*1\r\n$4\r\nPING\r\n";
     this.sent++;
     return super.toWritable(socket);
   }
@@ -28,7 +33,9 @@ export class Nodes {
   #trouble = "the client has yet to connect";
 
   constructor(private readonly cluster: Cluster) {
-    cluster.on("node error", (error: Error) => (this.#trouble = error.message));
+    cluster.on("node error", ({ message }: Error) => {
+      if (message !== "Connection is closed.") this.#trouble = message; // Those words follow the real cause, and would hide it.
+    });
     cluster.on("ready", () => (this.#trouble = "the client has lost its connections"));
   }
 
@@ -37,7 +44,7 @@ export class Nodes {
   }
 
   async attempt(key: Buffer, words: Buffer[], waitMs: number): Promise<Answer> {
-    if (this.cluster.status !== "ready") return this.#unready(); // It would queue the request, and send it at any later time.
+    if (this.cluster.status !== "ready") return this.#unready();
     const attempt = new Attempt(key, words);
     let timer: NodeJS.Timeout | undefined;
     const silence = new Promise((_, reject) => (timer = setTimeout(reject, waitMs, new Error(`no reply in ${Math.round(waitMs)} ms`))));
@@ -45,11 +52,12 @@ export class Nodes {
       return { reply: await Promise.race([this.cluster.sendCommand(attempt), silence]) };
     } catch (thrown) {
       const { name, message } = thrown as Error;
-      const failure = name === "ReplyError" ? judge(message) : { error: new InDoubt(message) };
+      const failure = name === "ReplyError" ? judge(message) : { error: attempt.sent > 0 ? new InDoubt(message) : new Unavailable(message) };
       if (failure.error instanceof InDoubt || failure.error instanceof Unavailable) this.#refresh();
       return { ...failure, repeated: attempt.sent > 1 };
     } finally {
       clearTimeout(timer);
+      attempt.givenUp = true;
     }
   }
 
