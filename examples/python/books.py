@@ -22,7 +22,7 @@ def close(feed: Iterable[str]) -> bool:
             elif (command, name) == ("XADD", "ledger"):
                 fields = dict(zip(args[1::2], args[2::2]))
                 ledgers[tag] += int(fields["coins"])
-                totals[fields["what"]] += int(fields["coins"])
+                totals[fields["for"]] += int(fields["coins"])
     for what, coins in sorted(totals.items()):
         print(f"{what}: {coins}")
     print(f"in {len(wallets)} wallets: {sum(wallets.values())}")

@@ -17,7 +17,7 @@ def buy(store: Store, player: str, order: str, item: str, price: int) -> int:
         replies = store.txn(tag, request_id, [
             ("SPEND", f"{tag}:wallet", price),  # Unlike DECRBY, it takes only a price above 0.
             ("HINCRBY", f"{tag}:inventory", item, 1),
-            ("XADD", f"{tag}:ledger", "*", "coins", -price, "what", "purchase", "order", order, "item", item),
+            ("XADD", f"{tag}:ledger", "*", "coins", -price, "for", "purchase", "order", order, "item", item),
         ])
     except IDReused as reuse:
         if reuse.first_applied is None:  # The outcome may be another player's.

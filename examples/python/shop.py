@@ -19,7 +19,7 @@ def player_tag(player: str) -> str:
 
 def line(tag: str, coins: int, what: str) -> Step:
     """Each change to a wallet has a line in its ledger, from which books.py closes the day."""
-    return ("XADD", f"{tag}:ledger", "*", "coins", coins, "what", what)
+    return ("XADD", f"{tag}:ledger", "*", "coins", coins, "for", what)
 
 
 def positive(coins: int) -> int:

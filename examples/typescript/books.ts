@@ -15,7 +15,7 @@ for await (const entry of createInterface({ input: process.stdin })) {
     if (command === "XADD" && name === "ledger") {
       const field = (wanted: string) => args[args.findIndex((word, i) => i % 2 === 1 && word === wanted) + 1];
       add(ledgers, tag, BigInt(field("coins")));
-      add(totals, field("what"), BigInt(field("coins")));
+      add(totals, field("for"), BigInt(field("coins")));
     }
   }
 }

@@ -11,7 +11,7 @@ async function buy(store: Store, player: string, order: string, item: string, pr
   const replies = await store.txn(tag, id, [
     ["SPEND", `${tag}:wallet`, price], // Unlike DECRBY, it takes only a price above 0.
     ["HINCRBY", `${tag}:inventory`, item, 1],
-    ["XADD", `${tag}:ledger`, "*", "coins", `-${price}`, "what", "purchase", "order", order, "item", item],
+    ["XADD", `${tag}:ledger`, "*", "coins", `-${price}`, "for", "purchase", "order", order, "item", item],
   ]).catch((error: unknown) => {
     // The order had another price. It may be paid, so a new ID could charge twice. With no firstApplied, it may be another player's.
     if (error instanceof IDReused && error.firstApplied !== undefined) return store.outcome(tag, id);

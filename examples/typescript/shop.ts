@@ -10,7 +10,7 @@ const braced = (kind: string, name: string) => (name.includes("}") ? `{${kind}#$
 export const playerTag = (player: string) => braced("p", player);
 
 /** Each change to a wallet has a line in its ledger, from which books.ts closes the day. */
-const line = (tag: string, coins: number, what: string): Step => ["XADD", `${tag}:ledger`, "*", "coins", coins, "what", what];
+const line = (tag: string, coins: number, what: string): Step => ["XADD", `${tag}:ledger`, "*", "coins", coins, "for", what];
 
 function positive(coins: number): number {
   if (!(coins > 0)) throw new RangeError(`an amount must be above 0, not ${coins}`);
