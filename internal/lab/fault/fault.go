@@ -45,6 +45,7 @@ type Lane struct {
 	// and tells nobody. What was held arrives after the cut, as TCP would resend it.
 	Cut bool `json:"cut,omitempty"`
 	// Unnoticed puts off the timeouts of the dialler's reads, so that it does not hang up on a cut.
+	// A node still hears that a manager has come to lead, and nothing else.
 	Unnoticed bool          `json:"unnoticed,omitempty"`
 	Delay     time.Duration `json:"delay,omitempty"`
 	// Loss is the share of packets that are lost. TCP hides each loss, at the

@@ -79,6 +79,25 @@ func TestAnUnnoticedCutTimesNoReadOutUntilItIsNoticed(t *testing.T) {
 	})
 }
 
+func TestAnUnnoticedCutPassesOnlyNewsOfAnElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set, dialler, manager := dial(t)
+		const accepted, following = streamAccepted + "\n", "{}\n"
+		const leading = `{"term":7,"update":{"patch_size":11}}` + "\n" + `{"term":9}` + "\n" // The patch only looks like a message.
+		io.WriteString(manager, accepted)
+		hear(dialler)
+		set(Link{In: Lane{Cut: true, Unnoticed: true}})
+		go io.WriteString(manager, following+leading+leading)
+		time.AfterFunc(time.Second, func() { set(Link{}) })
+		start := time.Now()
+		for i, want := range []string{`{"term":7}` + "\n", following, leading, leading} {
+			if got, err := hear(dialler); got != want || (time.Since(start) == 0) != (i == 0) {
+				t.Fatalf("after %v came %q, %v; want %q", time.Since(start), got, err, want)
+			}
+		}
+	})
+}
+
 func TestDelaysOverlap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		set, dialler, peer := dial(t)

@@ -66,8 +66,8 @@ func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	open, closed := context.WithCancel(context.Background())
 	c := &conn{Conn: near, socket: socket, closed: closed}
 	c.awaitNotice = func() { n.injector.awaitLane(open, addr, inward, func(l Lane) bool { return !l.Unnoticed }) }
-	go n.injector.carry(context.Background(), socket, far, addr, outward, &c.out)
-	go n.injector.carry(open, far, socket, addr, inward, new(segments))
+	go n.injector.carry(context.Background(), socket, readChunks(far), addr, outward, &c.out)
+	go n.injector.carry(open, far, n.injector.readAnswers(socket, far, addr), addr, inward, new(segments))
 	return c, nil
 }
 
@@ -133,24 +133,28 @@ func readChunks(from io.Reader) <-chan chunk {
 	chunks := make(chan chunk, laneChunks)
 	go func() {
 		defer close(chunks)
-		for buffer := make([]byte, chunkSize); ; {
-			n, err := from.Read(buffer)
-			if n > 0 {
-				chunks <- chunk{bytes.Clone(buffer[:n]), time.Now()}
-			}
-			if err != nil {
-				chunks <- chunk{nil, time.Now()}
-				return
-			}
-		}
+		sendChunks(chunks, from)
 	}()
 	return chunks
 }
 
+func sendChunks(chunks chan<- chunk, from io.Reader) {
+	for buffer := make([]byte, chunkSize); ; {
+		n, err := from.Read(buffer)
+		if n > 0 {
+			chunks <- chunk{bytes.Clone(buffer[:n]), time.Now()}
+		}
+		if err != nil {
+			chunks <- chunk{nil, time.Now()}
+			return
+		}
+	}
+}
+
 // carry runs one lane until its source ends or ctx does, and then closes its destination.
-func (i *Injector) carry(ctx context.Context, to io.WriteCloser, from io.Reader, addr string, direction func(Link) Lane, counts *segments) {
+func (i *Injector) carry(ctx context.Context, to io.WriteCloser, chunks <-chan chunk, addr string, direction func(Link) Lane, counts *segments) {
 	var stalledUntil time.Time
-	for c := range readChunks(from) {
+	for c := range chunks {
 		lane, err := i.awaitOpen(ctx, addr, direction)
 		if err == nil {
 			if c.sent.After(stalledUntil) { // What piles up during a stall goes with the packet that ends it.
