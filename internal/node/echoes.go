@@ -16,6 +16,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/net/control"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/protocol/echo"
+	"github.com/tallow-arcade/picket/internal/sys/footprint"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
@@ -63,6 +64,7 @@ func (e *echoes) run() {
 	var met *view.Map
 	var metAt chain.Time
 	var told view.Lateness
+	var queued footprint.Queued
 	for timer := time.NewTimer(0); ; {
 		select {
 		case <-timer.C:
@@ -81,6 +83,7 @@ func (e *echoes) run() {
 		}
 		e.mu.Lock()
 		next, late := e.watch.Look(now()), e.watch.Lateness()
+		wantsQueued := e.watch.WantsQueued(now())
 		e.mu.Unlock()
 		if late != told {
 			n.session.SetLate(late)
@@ -89,8 +92,17 @@ func (e *echoes) run() {
 			}
 		}
 		n.flush()
+		if wantsQueued {
+			e.noteQueued(queued.Total())
+		}
 		timer.Reset(next - now())
 	}
+}
+
+func (e *echoes) noteQueued(total time.Duration) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.watch.NoteQueued(now(), total)
 }
 
 // meet finds the peers: the members of every chain that names this node.

@@ -33,7 +33,7 @@ const (
 var asideScenes = []func(*world){
 	(*world).stallOneDisk, (*world).stallAgainAndAgain, (*world).slowAllAlike, (*world).slowOneDisk, (*world).slowOneNode,
 	(*world).pauseOneNode, (*world).stallAtTheFloor, (*world).slowThreeDisks, (*world).loseMajorityWithANodeAside,
-	(*world).stallAmidFaults, (*world).stallAmidMoves, (*world).stallInRegions,
+	(*world).stallAmidFaults, (*world).stallAmidMoves, (*world).stallInRegions, (*world).stallAHeadThatIsAhead,
 }
 
 func (w *world) steppingAside() {
@@ -119,6 +119,34 @@ func (w *world) stallOneDisk() {
 	}
 }
 
+// stallAHeadThatIsAhead has a head step aside with entries that no mate has got (A5). The first is then fed those that
+// took their places. The second hears from no mate until their logs have moved on, and so needs a snapshot.
+func (w *world) stallAHeadThatIsAhead() {
+	w.bootQuiet(7)
+	w.shape.keptEntries = 6
+	for _, deafFor := range []time.Duration{0, 600 * ms} {
+		o := w.chains[0]
+		head := w.byName[o.current.Members[0].Node]
+		itself, others := set([]*node{head}), set(w.nodes)
+		w.stall(head, 500*ms)
+		w.runUntil(time.Second, func() bool { return w.echoing.lateness(head).Cause != "" })
+		w.network.cuts = []*cut{{from: itself, to: others}}
+		for _, a := range o.accounts {
+			a.newOrder().send()
+			a.peek()
+		}
+		for end := w.now + time.Second; w.isMember(head) && w.now < end; {
+			w.run(ms / 20) // The cut must not take its hand-back.
+		}
+		w.checkStepsAside(head, time.Second)
+		w.network.cuts = []*cut{{from: others, to: itself}}
+		w.run(deafFor)
+		w.network.cuts = nil
+		w.checkMending()
+		w.run(17 * time.Second) // Until then its stall counts as noise.
+	}
+}
+
 // stallAgainAndAgain sees that the third term is four times the first.
 func (w *world) stallAgainAndAgain() {
 	sick := oneOf(w, w.bootQuiet(5)...)
@@ -137,12 +165,18 @@ func (w *world) stallAgainAndAgain() {
 func (w *world) slowAllAlike() {
 	w.bootQuiet(7)
 	before := w.views()
-	for _, a := range []ailment{{stalledUntil: w.now + 800*ms}, {syncTakes: 30 * ms}, {linksTake: 20 * ms}} {
+	for _, a := range []ailment{{stalledUntil: w.now + 800*ms}, {syncTakes: 30 * ms}, {linksTake: 20 * ms}, {awaitsCore: 2 * time.Second}} {
 		for _, n := range w.nodes {
 			w.ail(n, a)
 		}
 		w.run(3 * time.Second)
 	}
+	w.ail(oneOf(w, w.nodes...), ailment{awaitsCore: 2 * time.Second, syncTakes: 22 * ms}) // In that crowd, it has a burst of work.
+	w.run(3 * time.Second)
+	clear(w.echoing.ailments)
+	w.run(2 * time.Second)
+	w.ail(oneOf(w, w.nodes...), ailment{usesCore: time.Second, awaitsCore: 2 * time.Second}) // It is only the busiest.
+	w.run(4 * time.Second)
 	if w.views() != before {
 		w.fail(AlikeStay, "there were %d views: %+v", w.views()-before, w.manager.state.Standings)
 	}
@@ -164,6 +198,12 @@ func (w *world) slowOneNode() {
 	w.ail(sick, ailment{linksTake: 20 * ms})
 	w.checkStepsAside(sick, 3*time.Second)
 	w.checkStaysOut(sick, 8*time.Second)
+	w.ail(sick, ailment{})
+	w.checkMending()
+	w.ail(sick, ailment{awaitsCore: 2 * time.Second})
+	w.checkStepsAside(sick, 3*time.Second)
+	w.ail(sick, ailment{awaitsCore: 400 * ms}) // It has less to do.
+	w.checkStaysOut(sick, 6*time.Second)
 	w.ail(sick, ailment{})
 	w.checkMending()
 }

@@ -20,6 +20,8 @@ type echoing struct {
 type ailment struct {
 	stalledUntil         time.Duration
 	syncTakes, linksTake time.Duration // beyond the usual
+	// In each second it uses a core for usesCore beyond the usual, and waits for one for awaitsCore.
+	usesCore, awaitsCore time.Duration
 }
 
 // watcher is the echo.Host of one process.
@@ -30,6 +32,8 @@ type watcher struct {
 	due        time.Duration
 	log, probe timedSync
 	last       echo.Disk
+	// It has used a core and waited for one for so long, until countedAt.
+	used, queued, countedAt time.Duration
 }
 
 // timedSync is the newest sync of a file, in true time.
@@ -91,13 +95,25 @@ func (w *watcher) look() {
 	if w.latest != nil {
 		w.meet(w.latest)
 	}
+	w.countCores()
 	next := w.watch.Look(w.time())
+	if w.watch.WantsQueued(w.time()) {
+		w.watch.NoteQueued(w.time(), w.queued)
+	}
 	if late := w.watch.Lateness(); late != w.told {
 		w.tracef("%v says of itself: %q, %v against %v", w.node, late.Cause, late.Takes, late.Peers)
 		w.told = late
 		w.report()
 	}
 	w.lookWithin((next - w.time()) * 102 / 100) // long enough for the slowest clock
+}
+
+func (w *watcher) countCores() {
+	const usual = 100 * ms
+	ailment, passed := w.echoing.ailments[w.node], (w.now - w.countedAt).Seconds()
+	w.used += time.Duration(passed * float64(usual+ailment.usesCore))
+	w.queued += time.Duration(passed * float64(ailment.awaitsCore))
+	w.countedAt = w.now
 }
 
 func (w *watcher) meet(m *view.Map) {
@@ -144,4 +160,4 @@ func (w *watcher) Probe() {
 	}
 }
 
-func (w *watcher) CPU() time.Duration { return 0 }
+func (w *watcher) CPU() time.Duration { return w.used }

@@ -14,10 +14,11 @@ const (
 	SlowDisk    Cause = "slow disk"
 	SlowAnswers Cause = "slow answers"
 	Pauses      Cause = "pauses"
+	Starved     Cause = "starved"
 )
 
 // Causes lists them all.
-var Causes = []Cause{StalledDisk, SlowDisk, SlowAnswers, Pauses}
+var Causes = []Cause{StalledDisk, SlowDisk, SlowAnswers, Pauses, Starved}
 
 // Lateness is a node's own word that it holds up its chains, beside its peers (A1). The zero Lateness says that it does not.
 type Lateness struct {
@@ -34,6 +35,7 @@ func (l Lateness) String() string {
 		SlowDisk:    "its disk is slow, with syncs of",
 		SlowAnswers: "its CPU or its network is slow, with answers after",
 		Pauses:      "it or its disk keeps pausing, for up to",
+		Starved:     "it is starved of CPU: in each second its threads wait for a core for",
 	}[l.Cause]
 	return fmt.Sprintf("%s %v, against its peers' %v", what, l.Takes.Round(precision), l.Peers.Round(precision))
 }

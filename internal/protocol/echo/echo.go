@@ -33,17 +33,19 @@ type Pace struct {
 	Sync, Turn, Worst time.Duration
 	// Waiting is the age of the sync that is under way, or 0. The last that ended took Took, and began so long Ago.
 	Waiting, Took, Ago time.Duration
+	// In a second, its threads have had a core for Used, and have waited for one for Queued.
+	Used, Queued time.Duration
 }
 
 func (e *Echo) flags() []*bool { return []*bool{&e.Answer, &e.Probe, &e.Late} }
 
 func (e *Echo) times() []*time.Duration {
-	return []*time.Duration{&e.Asked, &e.Sync, &e.Turn, &e.Worst, &e.Waiting, &e.Took, &e.Ago}
+	return []*time.Duration{&e.Asked, &e.Sync, &e.Turn, &e.Worst, &e.Waiting, &e.Took, &e.Ago, &e.Used, &e.Queued}
 }
 
 // Encode returns a byte of flags, and then the times as varints.
 func (e Echo) Encode() []byte {
-	b := make([]byte, 1, 48)
+	b := make([]byte, 1, 64)
 	for i, flag := range e.flags() {
 		if *flag {
 			b[0] |= 1 << i

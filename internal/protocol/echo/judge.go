@@ -17,36 +17,60 @@ const (
 	// It keeps pausing if it has had leastPauses in its last pauseRounds.
 	leastPauses = 3
 	pauseRounds = 80
+	// Peers are crowded if they wait for a core for longer than this in a second.
+	crowdedAbove = 500 * time.Millisecond
 	// A peer's figures count for this long.
 	paceLasts = time.Second
 )
 
 // limits are the least delays that are worth a change of view.
 // A sync that later ones have overtaken is allowed straggler more, which is as long as a silence (M2).
-type limits struct{ stall, straggler, pause, sync, turn time.Duration }
+type limits struct{ stall, straggler, pause, sync, turn, queued time.Duration }
 
 // limitsFor follows a long lease, by which the operator says that the machines are unsteady.
 // Between regions a change of view takes two commits and a write, and a few milliseconds are lost in a write's lap.
 func limitsFor(t view.Timing) limits {
 	unit, change := max(t.Lease, time.Second)/1000, 2*t.Commit()+t.Write()
 	return limits{stall: 20*unit + change, straggler: 500 * unit,
-		pause: 100*unit + t.Trip, sync: 8*unit + t.Trip/2, turn: 15*unit + t.Trip/2}
+		pause: 100*unit + t.Trip, sync: 8*unit + t.Trip/2, turn: 15*unit + t.Trip/2, queued: 500 * unit}
+}
+
+// beside returns the limits for a node whose peers have this pace. While they too wait for cores, as on one crowded machine,
+// any burst of a node's own work shows as a slow sync or a pause. So the least delays grow with that wait.
+func (l limits) beside(peers Pace) limits {
+	crowding := max(float64(peers.Queued)/float64(crowdedAbove), 1)
+	for _, limit := range []*time.Duration{&l.stall, &l.pause, &l.sync, &l.turn} {
+		*limit = time.Duration(float64(*limit) * crowding)
+	}
+	return l
 }
 
 // yardstick returns what the slower peers take, but for the slowest quarter, which may be sick too.
 // It is not known unless most peers have just been heard, and at least two.
 func (w *Watch) yardstick(now Time) (pace Pace, known bool) {
-	var syncs, turns, worsts []time.Duration
+	heard := make([]Pace, 0, len(w.peers))
 	for _, p := range w.peers {
 		if p.heardAt != 0 && now-p.heardAt < paceLasts+p.Distance {
-			syncs, turns, worsts = append(syncs, p.pace.Sync), append(turns, p.pace.Turn), append(worsts, p.pace.Worst)
+			heard = append(heard, p.pace)
 		}
 	}
-	if len(syncs) < 2 || 2*len(syncs) <= len(w.peers) || len(w.past.rounds) < firstRounds {
+	if len(heard) < 2 || 2*len(heard) <= len(w.peers) || len(w.past.rounds) < firstRounds {
 		return Pace{}, false
 	}
-	const share = 0.7
-	return Pace{Sync: quantile(syncs, share), Turn: quantile(turns, share), Worst: quantile(worsts, share)}, true
+	figures := make([]time.Duration, len(heard))
+	slower := func(figure func(*Pace) time.Duration) time.Duration {
+		for i := range heard {
+			figures[i] = figure(&heard[i])
+		}
+		return quantile(figures, 0.7)
+	}
+	return Pace{
+		Sync:   slower(func(p *Pace) time.Duration { return p.Sync }),
+		Turn:   slower(func(p *Pace) time.Duration { return p.Turn }),
+		Worst:  slower(func(p *Pace) time.Duration { return p.Worst }),
+		Used:   slower(func(p *Pace) time.Duration { return p.Used }),
+		Queued: slower(func(p *Pace) time.Duration { return p.Queued }),
+	}, true
 }
 
 // judge returns the lateness that has lasted, if any. Its figures stay as they first were, so that it makes one report.
@@ -62,14 +86,17 @@ func (w *Watch) judge(now Time) view.Lateness {
 	}
 	syncs := w.past.syncs(func(r round) time.Duration { return r.shortestSync })
 	sync, turn := quantile(syncs, share), quantile(w.past.turns(), share)
+	least := w.limits.beside(peers)
 	var late view.Lateness
-	switch pauses := w.pauses(max(w.limits.pause, overNoise*peers.Worst)); {
-	case len(syncs) == recentRounds && sync > w.limits.sync+slowerBy*peers.Sync:
+	switch pauses := w.pauses(max(least.pause, overNoise*peers.Worst)); {
+	case len(syncs) == recentRounds && sync > least.sync+slowerBy*peers.Sync:
 		late = view.Lateness{Cause: view.SlowDisk, Takes: sync, Peers: peers.Sync}
-	case turn > w.limits.turn+slowerBy*peers.Turn:
+	case turn > least.turn+slowerBy*peers.Turn:
 		late = view.Lateness{Cause: view.SlowAnswers, Takes: turn, Peers: peers.Turn}
 	case len(pauses) >= leastPauses:
 		late = view.Lateness{Cause: view.Pauses, Takes: slices.Max(pauses), Peers: peers.Worst}
+	default:
+		late = w.starvation(peers)
 	}
 	if late.Cause == w.lasting.Cause {
 		return w.lasting
@@ -100,7 +127,7 @@ func (w *Watch) watchStall(now Time) (next Time) {
 	if holdsUp := w.disk.Backlog > 0 || now < w.trialUntil; !known || !holdsUp || w.disk.Waiting == 0 {
 		return now + w.limits.stall
 	}
-	limit := max(w.limits.stall, overNoise*peers.Worst) + allowance(w.disk.Backlog)
+	limit := max(w.limits.beside(peers).stall, overNoise*peers.Worst) + allowance(w.disk.Backlog)
 	if left := w.untilOverdue(now, waited, limit); left > 0 {
 		return now + min(left, w.limits.stall)
 	}

@@ -88,6 +88,7 @@ type Watch struct {
 	roundEnds             Time // 0 while it rests
 	round                 round
 	past                  history
+	cores                 cores
 	// stallAsked is when the peers were last asked about a sync that is overdue, and probedAt when the disk was.
 	stallAsked, probedAt Time
 
@@ -235,6 +236,7 @@ func (w *Watch) pace(now Time, disk Disk) Pace {
 	pace := w.past.pace
 	pace.Worst = max(pace.Worst, w.round.worst, disk.Waiting, disk.Took)
 	pace.Waiting, pace.Took, pace.Ago = disk.Waiting, disk.Took, now-disk.Ended+disk.Took
+	pace.Used, pace.Queued = w.cores.pace()
 	return pace
 }
 

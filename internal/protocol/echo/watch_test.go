@@ -34,7 +34,8 @@ type node struct {
 	idle, working bool
 	overtakes     bool // A probe passes the sync under way.
 	frozenUntil   Time
-	cpu           time.Duration
+	cpu, queued   time.Duration
+	uses, waits   time.Duration // for a core, in each millisecond
 	told          view.Cause
 }
 
@@ -73,6 +74,7 @@ func (r *room) run(d time.Duration) {
 }
 
 func (n *node) step() {
+	n.cpu, n.queued = n.cpu+n.uses, n.queued+n.waits
 	if n.working {
 		n.cpu += ms
 	}
@@ -89,6 +91,9 @@ func (n *node) step() {
 	}
 	if n.now >= n.due {
 		n.due = n.watch.Look(n.now)
+		if n.watch.WantsQueued(n.now) {
+			n.watch.NoteQueued(n.now, n.queued)
+		}
 	}
 	if cause := n.watch.Lateness().Cause; cause != n.told {
 		if n.told = cause; cause != "" {
@@ -263,6 +268,55 @@ func TestPauses(t *testing.T) {
 	r.expect(t, "n0:[pauses]")
 }
 
+func TestOnlyANodeThatWaitsForCoresAloneAndIsNoBusierIsStarved(t *testing.T) {
+	r := newRoom(0)
+	fare := func(nodes []*node, uses, waits, lasts time.Duration) {
+		for _, n := range nodes {
+			n.uses, n.waits = uses, waits
+		}
+		r.run(lasts)
+	}
+	fare(r.nodes, ms/4, ms/50, 8*time.Second)
+	fare(r.nodes, ms/10, 3*ms, 5*time.Second) // They share a crowded machine.
+	fare(r.nodes, ms/4, ms/50, 3*time.Second)
+	fare(r.nodes[:1], ms, 3*ms, 5*time.Second) // It has a hot key.
+	fare(r.nodes, ms/4, ms/50, 3*time.Second)
+	fare(r.nodes[:1], ms/10, 3*ms, 400*ms) // A neighbour has a burst.
+	fare(r.nodes, ms/4, ms/50, 3*time.Second)
+	r.expect(t, "")
+
+	fare(r.nodes[:1], ms/10, 3*ms, 2*time.Second)
+	r.expect(t, "n0:[starved]")
+	fare(r.nodes[:1], ms/20, 2*ms/5, 5*time.Second)
+	if r.nodes[0].told != view.Starved {
+		t.Errorf("less work has passed for a cure")
+	}
+	fare(r.nodes, ms/4, ms/50, 3*time.Second)
+	if r.nodes[0].told != "" {
+		t.Errorf("it has a core, and still says %q", r.nodes[0].told)
+	}
+}
+
+// A node that takes in copies does so on cores that all are waiting for.
+func TestABurstOfWorkOnACrowdedMachineIsNotLateness(t *testing.T) {
+	r := newRoom(0)
+	for _, n := range r.nodes {
+		n.uses, n.waits, n.syncTakes = ms/5, 5*ms/2, takes(10*ms)
+	}
+	r.run(8 * time.Second)
+	r.nodes[0].syncTakes = takes(70 * ms)
+	r.run(3 * time.Second)
+	r.nodes[0].syncTakes = takes(10 * ms)
+	for range 4 {
+		r.nodes[0].frozenUntil = r.now + 400*ms
+		r.run(time.Second)
+	}
+	r.expect(t, "")
+	r.nodes[0].stall(2 * time.Second)
+	r.run(time.Second)
+	r.expect(t, "n0:[stalled disk]")
+}
+
 // A partition holds answers back. The node is out of its chains by the time that they come, and has no peers for a while.
 func TestOneOldAnswerMakesNobodyLate(t *testing.T) {
 	r := newRoom(30 * time.Second)
@@ -299,7 +353,7 @@ func TestIdleNodesSendNothing(t *testing.T) {
 }
 
 func TestAnEchoThatIsCutShortIsRefused(t *testing.T) {
-	e := Echo{Answer: true, Late: true, Asked: time.Hour, Pace: Pace{1, 2, 3, 4, 5, -6}}
+	e := Echo{Answer: true, Late: true, Asked: time.Hour, Pace: Pace{1, 2, 3, 4, 5, -6, 7, 8}}
 	b := e.Encode()
 	for size := range b {
 		if _, ok := Decode(b[:size]); ok {
