@@ -63,7 +63,7 @@ func (r *run) stallOnce(victim *cluster.Process, lasts time.Duration) (prompt bo
 
 var lateNode = Drill{
 	Name:    "late",
-	Summary: "A disk stays slow, then a link, and then a node keeps pausing. Each steps aside. Then the managers lose their majority while a node is aside",
+	Summary: "A disk stays slow, then a link; a node keeps pausing, and one is starved of CPU. Each steps aside. Then the managers lose their majority while a node is aside",
 	nodes:   9,
 	rate:    4000,
 	script: func(r *run) {
@@ -78,6 +78,9 @@ var lateNode = Drill{
 		r.awaitAllWell()
 
 		r.keepPausing(victims[2])
+		r.awaitAllWell()
+
+		r.starve(victims[4])
 		r.awaitAllWell()
 
 		r.loseMajorityBeside(victims[3])
@@ -112,6 +115,29 @@ func (r *run) expectAside(title string, victim *cluster.Process, slowDown func(t
 	if named >= 0 {
 		r.figure("Status says", "%s", status.Problems[named].What)
 	}
+}
+
+// starve has a node share one core with busy loops. Like keepPausing it only reports how the node was judged,
+// since on a host that is crowded already, the peers may wait as long.
+func (r *run) starve(victim *cluster.Process) {
+	const loops, most = 16, 6 * time.Second
+	all, one := r.cores()
+	r.confine(victim, one)
+	stop, began := r.crowd(one, loops), history.Now()
+	status := r.await("the starved node to be judged", func(s *control.Status) bool {
+		return quarantineIn(s, victim) != nil || history.Now().Sub(began) > most
+	})
+	if q := quarantineIn(status, victim); q == nil {
+		r.figure("Starved of CPU", "it stayed")
+	} else {
+		out := history.Now()
+		r.sleep(2)
+		r.figure("Starved of CPU", "out after %v: %s; a probe's write took %v, and then %v (medians)",
+			out.Sub(began).Round(100*time.Millisecond), q.Reason, r.medianWrite(began, out), r.medianWrite(out, history.Now()))
+	}
+	stop()
+	r.confine(victim, all)
+	r.event(cure, "%s has every core again", victim.Name)
 }
 
 // loseMajorityBeside holds the chains that a node has left by choice to what is promised of any short chain.
@@ -157,11 +183,15 @@ func (r *run) keepPausing(victim *cluster.Process) {
 
 var alike = Drill{
 	Name:    "alike",
-	Summary: "All disks stall together, and then all are slow. No node steps aside",
+	Summary: "All cores are busy, then all disks stall together, and then all are slow. No node steps aside",
 	rate:    4000,
 	script: func(r *run) {
 		r.wait(learnsPace)
 		began := history.Now()
+		all, _ := r.cores()
+		stop := r.crowd(all, all.Count())
+		r.sleep(4)
+		stop()
 		for _, lasts := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 800 * time.Millisecond} {
 			r.holdSyncs(r.nodes(), lasts)
 			r.wait(lasts + time.Second)
