@@ -53,6 +53,9 @@ func (x *execution) take(t *transfer) result {
 	}
 	u := x.lookUp(&t.claim)
 	stored, known := u.receipt, u.receipt != nil
+	if err := t.cannotBegin(x.turn.Format); !known && err != nil {
+		return failure(OfAttempt(err))
+	}
 	if !known {
 		outcome := x.runHalf(func() error { return x.explained(t, waitIfHeld(x.takeAtHome(t))) }, outcomePending)
 		if outcome.is(failure(ErrInEscrow)) { // That passes, so it must not spend the ID.
@@ -81,10 +84,14 @@ func (x *execution) take(t *transfer) result {
 	} else if t.found = stillPending; t.waits {
 		return failure(ErrStillPending)
 	}
+	if outcome.kind == resultError && t.away.hasScript && x.hides(t.receiptKey, u) && known {
+		return failure(errHiddenRefusal)
+	}
 	return x.shown(t, outcome)
 }
 
 func (x *execution) putOutcome(t *transfer, field []byte, outcome result) receipt {
+	x.noteTag(t.args[0])
 	if _, explained := cutEvidence(outcome.text); explained {
 		return x.keepExplained(t, field, outcome)
 	}
@@ -163,7 +170,9 @@ func (x *execution) runLegs(legs []leg) error {
 
 func (x *execution) runLeg(l *leg) error {
 	g := l.goods
-	if g == nil {
+	if l.step.isScript() {
+		return x.runAwayScript(l)
+	} else if g == nil {
 		x.outcome = x.outcome[:0] // Steps' replies are not kept.
 		return x.runStep(l.number, &l.step)
 	}
@@ -220,6 +229,7 @@ func (x *execution) deliver(t *transfer) result {
 		inbox, copyKey := route.key(partOutcomes), t.copyKey()
 		outcome = first.pack(nil)
 		x.draft.add(kv.Op{Kind: kv.Put, Key: inbox, Field: t.deliveryID(), Value: slices.Concat(outcome, t.args[1])}) // The feed shows the request ID.
+		x.noteHome(t.args[0])
 		if t.label != (label{}) {
 			x.draft.add(kv.Op{Kind: kv.Put, Key: route.key(partLabels), Field: t.deliveryID(), Value: t.label.pack()})
 		}
