@@ -63,6 +63,21 @@ groups:
         annotations:
           summary: "The archive has stored no cut for {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#picketarchivestale
+      - alert: PicketNoBackup
+        # A cluster that has never had one shows 0.
+        expr: time() - max(picket_backup_timestamp_seconds) > 2 * 86400 or max(picket_backup_timestamp_seconds) == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: No backup or archive's cut is on record from the last two days.
+          runbook: docs/runbook.md#picketnobackup
+      - alert: PicketBlindSpot
+        expr: max(picket_chains_blind) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} chains refuse new transfers from some slots, after a partial restore."
+          runbook: docs/runbook.md#picketblindspot
       - alert: PicketViewsChurning
         expr: sum(increase(picket_views_total[10m])) > sum(picket_chains)
         for: 30m

@@ -404,6 +404,32 @@ tests:
           - exp_labels: {severity: ticket, instance: n1}
             exp_annotations: {summary: The feed of n1 reaches back only 2m 0s., runbook: "docs/runbook.md#picketfeedshort"}
 
+  - name: the first backup comes after 80 minutes
+    interval: 1m
+    input_series:
+      - {series: 'picket_backup_timestamp_seconds{instance="n1"}', values: 0x79 4800x10}
+      - {series: 'picket_backup_timestamp_seconds{instance="n4"}', values: 0x90}
+    alert_rule_test:
+      - {alertname: PicketNoBackup, eval_time: 50m}
+      - alertname: PicketNoBackup
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: No backup or archive's cut is on record from the last two days., runbook: "docs/runbook.md#picketnobackup"}
+      - {alertname: PicketNoBackup, eval_time: 85m}
+
+  - name: a partial restore leaves blind spots for ten minutes
+    interval: 1m
+    input_series:
+      - {series: 'picket_chains_blind{instance="m1"}', values: 2x10 0x5}
+    alert_rule_test:
+      - alertname: PicketBlindSpot
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "2 chains refuse new transfers from some slots, after a partial restore.", runbook: "docs/runbook.md#picketblindspot"}
+      - {alertname: PicketBlindSpot, eval_time: 12m}
+
   - name: an archive starts, and stops after its cut of minute 20
     interval: 1m
     input_series:

@@ -86,7 +86,7 @@ That was done about 70 times: at rest, amid splits and amid merges, and with the
 - **A killed run never printed the restored time** of the chains that it had opened, and the next run leaves those out. Each list now begins with it.
 - **Held:** `--partial` after the feeds had run out, with this release's command on `e1856781`'s nodes and the reverse, and through a roll in either direction.
   Until the nodes are rolled, they still let a UUIDv7 through a blind spot.
-- [Status does not show a blind spot](bugs/blind_spot_not_in_status.md).
+- [Status did not show a blind spot](bugs/blind_spot_not_in_status.md), and now does.
 
 ## Left
 

@@ -59,7 +59,10 @@ func TestSettingsChangeAndANodeIsForgotten(t *testing.T) {
 		awaitRemoval(t, c, gone)
 		refused("may yet return", "node", "forget", gone.Name)
 		picket(t, c, "node", "lost", gone.Name)
-		picket(t, c, "node", "forget", gone.Name)
+		refused("no node named", "node", "forget", gone.Name+"x")
+		if out := picket(t, c, "node", "forget", gone.Name); !strings.Contains(out, gone.Name+" is forgotten") {
+			t.Errorf("forget says %q", out)
+		}
 		await(t, c, "all is well without it", func(s *control.Status) bool { return len(s.Problems) == 0 && !listed(s) })
 
 		must(t, gone.Start()) // against the operator's word, on its old disk

@@ -99,6 +99,7 @@ func (b *benchRunCommand) Run(ctx context.Context, cli *kong.Context) error {
 	if err != nil {
 		return err
 	}
+	fmt.Fprintln(os.Stderr, describeWrites(runs, b.Search))
 	// Loading and checking always pipeline, whatever --clients says.
 	stores := map[int]*wire.Store{}
 	for _, run := range append([]benchRun{{clients: 0}}, runs...) {

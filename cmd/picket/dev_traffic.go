@@ -23,6 +23,7 @@ func runTraffic(ctx context.Context, local *cluster.Cluster) error {
 	config := workload.DefaultConfig()
 	config.Players, config.Rate, config.Duration = 500, 2500, 0
 	config.OnInterval = printInterval
+	fmt.Println(describeTraffic(config, local.Config().Settings.Replicas, local.Config().Dir))
 	players, err := workload.Load(ctx, store, config)
 	if err != nil {
 		return unlessStopped(ctx, err)

@@ -27,7 +27,7 @@ type commands struct {
 	Import   importCommand   `cmd:"" help:"Copy the keys of a running Redis or Redis Cluster, and keep up with it; or load an export."`
 	Export   exportCommand   `cmd:"" help:"Print a backup's keys as JSON lines, with no cluster."`
 	Verify   verifyCommand   `cmd:"" help:"Compare each chain's replicas, while they serve."`
-	Feed     feedCommand     `cmd:"" help:"Print every chain's committed changes as JSON lines, and wait for more."`
+	Feed     feedCommand     `cmd:"" help:"Print every chain's committed changes as JSON lines, and wait for more; or print an archive's."`
 	Tag      tagCommands     `cmd:"" help:"List, export or erase the keys of one hash tag, such as a player's."`
 	Purge    purgeCommand    `cmd:"" help:"Have every node rewrite its files without the data that has been erased."`
 	Certs    certsCommand    `cmd:"" help:"Make a certificate authority, and credentials for machines and operators."`

@@ -77,10 +77,17 @@ func (c *nodeForgetCommand) Help() string {
 
 func (c *nodeForgetCommand) Run(ctx context.Context) error {
 	return c.withClient(ctx, c.Timeout, func(ctx context.Context, client *control.Client) error {
+		// The managers take a name that they do not know for a repeat of this command's own request.
+		status, err := client.Await(ctx, func(s *control.Status) bool { return s.Leader != "" })
+		if err != nil {
+			return err
+		} else if !slices.ContainsFunc(status.Nodes, func(n control.NodeStatus) bool { return n.Name == c.Node }) {
+			return fmt.Errorf("there is no node named %q, or it has been forgotten already; `picket status` lists them", c.Node)
+		}
 		if err := client.Forget(ctx, c.Node, printWaiting); err != nil {
 			return err
 		}
-		fmt.Println("the cluster has no node named", c.Node)
+		fmt.Println(c.Node, "is forgotten")
 		return nil
 	})
 }

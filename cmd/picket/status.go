@@ -11,6 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/net/control"
 )
 
@@ -58,6 +59,7 @@ func (c *statusCommand) print(out io.Writer, s *control.Status) {
 	if s.Settings.Format != 0 {
 		fmt.Fprintf(out, "Format %d is in use.\n", s.Settings.Format)
 	}
+	printLastBackup(out, s)
 	if partial := count(s.Nodes, func(n control.NodeStatus) bool { return n.Memory.Full && !n.Memory.TooSmall }); partial > 0 {
 		fmt.Fprintf(out, "On %d of %d nodes the active keys fit in the cache, and idle ones are on the disk.\n", partial, len(s.Nodes))
 	}
@@ -110,6 +112,15 @@ func (c *statusCommand) print(out io.Writer, s *control.Status) {
 		rows = append(rows, fmt.Sprintf("%d-%d\t%d\t%d\t%s", move.Slots[0], move.Slots[1], move.From, move.To, progress))
 	}
 	c.table(out, "MOVING SLOTS\tFROM CHAIN\tTO CHAIN\tPROGRESS", rows)
+}
+
+// printLastBackup changes no exit code, since a cluster without a backup still keeps its promises.
+func printLastBackup(out io.Writer, s *control.Status) {
+	if at := time.Unix(s.Traffic.LastBackup, 0); s.Traffic.LastBackup > 0 {
+		fmt.Fprintf(out, "The last backup or archive's cut was stored %v ago, at %s.\n", max(s.Time.Sub(at), 0).Truncate(time.Second), at.UTC().Format(time.RFC3339))
+	} else if s.Settings.Format >= format.Eleven { // Earlier releases do not say.
+		fmt.Fprintln(out, "NO BACKUP is on record: no running node has heard of one. Run `picket archive` (docs/backup.md).")
+	}
 }
 
 func printVerdict(out io.Writer, s *control.Status) {

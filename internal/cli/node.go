@@ -48,7 +48,7 @@ type NodeCommand struct {
 	// A FeedRetention of 0 saves 4% of the bytes written and under 2% of the CPU (journal/feed.md). The feed is kept since history cannot
 	// be turned on afterwards, and since a node that has been away catches up from it. Choose 0 only if nobody reads it and disk is short.
 	FeedRetention time.Duration `default:"24h" help:"How long this node keeps changes for the change feed; 0 for not at all."`
-	FeedSize      ByteSize      `placeholder:"SIZE" help:"The most disk that the change feed takes, for all chains. Beyond it, the oldest changes go early (default: 1GiB, or a sixteenth of a small disk; and up to 16GiB, or an eighth, while another node is away and will need them)."`
+	FeedSize      ByteSize      `placeholder:"SIZE" help:"The most disk that the change feed takes, for all chains. Beyond it, the oldest changes go early (default: a sixteenth of the disk, but at most 1GiB once the disk is three quarters full; and more while another node is away and will need them)."`
 	// WriteWindow trades purchases' latency for bulk writers' rate. A quarter of the default halved the first, and nearly halved the second
 	// (journal/impatient-clients.md). The default is at the knee. Lower it if batch jobs may take twice as long; the help says when to raise it.
 	WriteWindow ByteSize `default:"512KiB" help:"The bytes of writes that this node's busy clients usually have under way together; it grows by itself while purchases are quick. Raise it if a write takes over 50 ms even on a quiet cluster."`

@@ -40,6 +40,12 @@ func BlindSpotRows(spots []view.Range) (rows kv.Batch) {
 	return rows
 }
 
+// HasBlindSpot reports whether a chain has any.
+func HasBlindSpot(state kv.Reader) bool {
+	_, found := state.Get(horizonKey, blindField)
+	return found
+}
+
 // ForgetBlindSpots returns the effects that remove them all.
 func ForgetBlindSpots(state kv.Reader) (removals kv.Batch) {
 	eachBlindField(state, func(field []byte) bool {

@@ -59,6 +59,7 @@ func measureCluster(out monitor.Metrics, s *control.Status) {
 		out.Gauge("chains", "Chains, by health.", count, "health", string(health))
 	}
 	out.Gauge("chains_unwritable", "Chains that take no writes.", unwritable)
+	out.Gauge("chains_blind", "Chains that refuse new transfers from some slots, after a partial restore.", float64(s.Traffic.BlindChains))
 	out.Gauge("chain_replicas", "Members that a chain should have.", float64(s.Settings.Replicas))
 	out.Gauge("chain_fewest_members", "Members of the shortest chain.", float64(fewest))
 	out.Counter("views_total", "Sum of the chains' view numbers.", views)

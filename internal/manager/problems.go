@@ -79,6 +79,10 @@ func problems(s *control.Status, f findings) []control.Problem {
 		add(fmt.Sprintf("The disk is nearly full on %s (%s), whose chains refuse writes that add data.", counted(len(full), "node"), abridge(full)),
 			"Enlarge the disks, add nodes, or delete data. Replicas move to nodes that have room. Reads and deletes still work, and writes resume by themselves.")
 	}
+	if blind := s.Traffic.BlindChains; blind > 0 {
+		add(fmt.Sprintf("A partial restore has left a blind spot in %s, so new transfers from some slots get IDEXPIRED.", counted(int(blind), "chain")),
+			"Make sure that no program can still repeat a transfer from before the loss, and then run `picket chain trust-ids`.")
+	}
 	clockProblems(s, add)
 	for _, n := range s.Nodes {
 		for _, difference := range n.Differences {

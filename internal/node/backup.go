@@ -35,7 +35,14 @@ func (n *node) serveOperator(c *cluster, conn net.Conn) error {
 
 func (r *replica) Disk() *store.Chain { return r.disk }
 
-func (r *replica) NoteArchived() { r.node.archivedAt.Store(time.Now().Unix()) }
+func (r *replica) NoteBackup(byArchive bool) {
+	if byArchive {
+		r.node.archivedAt.Store(time.Now().Unix())
+	}
+	if err := r.node.lastBackup.note(r.node.Dir, time.Now()); err != nil {
+		r.node.Logger.Warn("cannot store the time of the last backup", "error", err)
+	}
+}
 
 func (r *replica) LogEnd() (view.Position, error)     { return r.atLogEnd((*chain.Replica).LogEnd) }
 func (r *replica) HoldLog() (view.Position, error)    { return r.atLogEnd((*chain.Replica).HoldLog) }

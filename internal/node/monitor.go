@@ -54,6 +54,7 @@ func (n *node) measure(m monitor.Metrics) {
 	n.measureScrubs(m)
 
 	m.Gauge("archive_cut_timestamp_seconds", "When an archive last told this process of a cut that it had stored, or 0. Only chain 0's members are told.", float64(n.archivedAt.Load()))
+	m.Gauge("backup_timestamp_seconds", "The same for a cut or a whole backup, and kept through restarts.", float64(n.lastBackup.at.Load()))
 	m.Gauge("feed_bytes", "What the change feed takes on disk.", float64(n.store.FeedSize()))
 	reach, cutShort := n.store.FeedReach()
 	m.Gauge("feed_reach_seconds", "How far back the change feed goes on this node, in running time.", reach.Seconds())
@@ -144,6 +145,8 @@ func (n *node) trafficMeter() func() control.Traffic {
 			Memory:       control.Memory{Bytes: memory.Bytes, Capacity: memory.Capacity, Full: n.store.Partial(), TooSmall: fit.TooSmall()},
 			Disk:         control.Disk{FreeBytes: space.Free, SizeBytes: space.Size},
 			Keys:         n.keys.Load(),
+			LastBackup:   n.lastBackup.at.Load(),
+			BlindChains:  n.blind.Load(),
 			Usage:        n.usage.Load(),
 			NearlyFull:   n.store.NearlyFull(),
 			ClockDoubted: clock.Jump != 0,

@@ -127,6 +127,8 @@ type node struct {
 	usage                   atomic.Pointer[view.Usage]
 	yield                   pacer.Yield
 	archivedAt              atomic.Int64 // in seconds since 1970
+	lastBackup              lastBackup
+	blind                   atomic.Int64 // see measureUsage
 	stalls                  atomic.Uint64
 	scannedAt               atomic.Pointer[time.Time]
 }
@@ -191,6 +193,7 @@ func Run(ctx context.Context, options Options) error {
 	if n.witness, err = control.OpenWitness(n.Dir); err != nil {
 		return err
 	}
+	n.lastBackup.load(n.Dir)
 	home, homeOwed := n.findHome()
 	n.ended = n.recallEnded()
 	n.tenures = storedTenures(n.store)

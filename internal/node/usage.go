@@ -11,14 +11,14 @@ import (
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
-// measureUsage keeps n.usage and n.keys up to date. It may have to wait for the disk, which a report must not.
+// measureUsage keeps n.usage, n.keys and n.blind up to date. It may have to wait for the disk, which a report must not.
 func (n *node) measureUsage() {
 	for wait.Sleep(n.ctx, wait.Round(time.Second)) {
 		m := n.Map()
 		if m == nil {
 			continue
 		}
-		chains, keys := n.server.TrafficByChain(m), int64(0)
+		chains, keys, blind := n.server.TrafficByChain(m), int64(0), int64(0)
 		for r := range n.replicas() {
 			if members := n.View(r.id).Members; len(members) == 0 || members[0].Node != n.Info.Name || r.Status().Role != chain.Head {
 				continue
@@ -26,8 +26,12 @@ func (n *node) measureUsage() {
 			usage := chains[r.id]
 			usage.Chain, usage.Keys, usage.Bytes = r.id, r.countKeys(), max(r.disk.Bytes(), 1)
 			chains[r.id], keys = usage, keys+usage.Keys
+			if _, serves := m.SlotsOf(r.id); serves && r.hasBlindSpot() {
+				blind++
+			}
 		}
 		n.keys.Store(keys)
+		n.blind.Store(blind)
 		n.usage.Store(&view.Usage{Capacity: n.store.Capacity(), Chains: slices.Collect(maps.Values(chains))})
 	}
 }
@@ -40,6 +44,12 @@ func (r *replica) countKeys() int64 {
 		return keys
 	}
 	return 0
+}
+
+func (r *replica) hasBlindSpot() bool {
+	state := r.State()
+	defer state.Close()
+	return command.HasBlindSpot(state)
 }
 
 // yieldToClients tells the copies how many requests miss the limits of latency: 5 ms for a read, and 25 for a write.

@@ -21,12 +21,21 @@ func (s *Store) KeepMissed(keep bool) { s.keepMissed.Store(keep) }
 
 // fitFeed is called once a second. The feed never grows into the last of the disk.
 func (s *Store) fitFeed(space Space) {
+	limit := s.opts.feedShare(space)
 	// A chain that is whole but damaged needs the feed too, to use the keys of a node that returns (D3).
 	if (s.keepMissed.Load() || len(s.InNeed()) > 0) && space.Free > 2*space.Reserve {
-		s.feed.Stretch(s.opts.missedBytes)
-	} else {
-		s.feed.Stretch(min(s.feed.Size()-feedShrinkBytes, s.opts.missedBytes))
+		limit = max(limit, s.opts.missedBytes)
 	}
+	s.feed.Stretch(max(limit, min(s.feed.Size()-feedShrinkBytes, max(s.opts.sharedBytes, s.opts.missedBytes))))
+}
+
+// feedShare is what the feed may take beyond its usual size. It only borrows that, while the disk has plenty of room,
+// so it never brings on a full disk, however many nodes share one.
+func (o Options) feedShare(space Space) int64 {
+	if space.Free > max(space.Size/4, 2*space.Reserve) {
+		return o.sharedBytes
+	}
+	return 0
 }
 
 // EntriesAfter is Entries for a log that ends at a position, and looks in the change feed first.

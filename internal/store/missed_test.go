@@ -85,3 +85,29 @@ func TestTheFeedGrowsWhileAChainIsDamaged(t *testing.T) { // D3
 		t.Error("the keys of a node that left then could no longer be brought up to date")
 	}
 }
+
+func TestTheFeedBorrowsItsShareOnlyOfADiskWithRoom(t *testing.T) {
+	opts := feedOptions(vfs.NewMem(), 512<<10)
+	opts.sharedBytes = 64 << 20
+	s := open(t, opts)
+	var log []kv.Entry
+	for range 6 {
+		log = s.commitMore(0, log, 100, 0)
+		must(t, s.flush())
+		s.Store.feed.Trim()
+	}
+	must(t, s.Close())
+	s = open(t, opts)
+	defer s.Close()
+	if s.Store.feed.Trim(); s.FeedSize() <= opts.Feed.Bytes || len(s.Chain(0).feed.Entries(1)) == 0 {
+		t.Fatalf("after a restart the feed takes %d bytes, and lacks its first entry or has borrowed nothing", s.FeedSize())
+	}
+	// The store's own look at the disk, which finds room, may come in between.
+	for tries := 0; s.FeedSize() > opts.Feed.Bytes; tries++ {
+		if tries == 10 {
+			t.Fatalf("the feed still takes %d bytes of a disk that is seven eighths full", s.FeedSize())
+		}
+		s.Store.fitFeed(Space{Size: 1 << 40, Free: 1 << 37, Reserve: 1 << 30})
+		s.Store.feed.Trim()
+	}
+}

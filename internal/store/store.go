@@ -60,6 +60,8 @@ type Options struct {
 
 	// missedBytes is what the feed may grow to while a chain lacks a member. It does so only if its Bytes were not given.
 	missedBytes int64
+	// sharedBytes is the same for a disk that has plenty of room.
+	sharedBytes int64
 }
 
 func (o Options) withDefaults() Options {
@@ -194,7 +196,7 @@ func (s *Store) open() (err error) {
 	}
 	size := s.opts.measureSpace().Size
 	if s.opts.Feed.Bytes == 0 {
-		s.opts.missedBytes = min(maxMissedBytes, size/8)
+		s.opts.missedBytes, s.opts.sharedBytes = min(maxMissedBytes, size/8), size/16
 	}
 	usual := usualLogBytes(size)
 	s.opts.LogBytes, s.opts.Feed.Bytes = cmp.Or(s.opts.LogBytes, usual), cmp.Or(s.opts.Feed.Bytes, usual)
@@ -225,6 +227,7 @@ func (s *Store) open() (err error) {
 		Blobs: s.blobs, Logger: o.Logger, Damaged: s.noteDamage(Feed), Check: s.check}); err != nil {
 		return err
 	}
+	s.feed.Stretch(o.feedShare(o.measureSpace())) // Or a start would drop what the feed has borrowed room for.
 	if s.engine, err = engine.Open(engine.Options{Dir: o.path(dataDir, stateDir), IncomingDir: o.path(dataDir, incomingDir),
 		FS: o.FS, CacheBytes: o.blockBytes(), Logger: o.Logger, Pacer: &s.pacer, Waits: &s.waits, BeforeTable: s.syncFiles,
 		IDsInFiles: s.idsInFiles,

@@ -21,6 +21,10 @@ type Traffic struct {
 	DiskReads float64 `json:"disk_reads,omitempty"`
 	// Keys counts those of the chains that the node heads, so that the sum has each key once.
 	Keys int64 `json:"keys,omitempty"`
+	// BlindChains counts those among them that refuse new transfers from some slots, after a partial restore (B10).
+	BlindChains int64 `json:"blind_chains,omitempty"`
+	// LastBackup is when a backup or an archive's cut was last stored, in seconds since 1970. A sum has the latest.
+	LastBackup int64 `json:"last_backup,omitempty"`
 	// Failures are the replies UNAVAILABLE and INDOUBT.
 	Failures     float64  `json:"failures,omitempty"`
 	ReadLatency  Latency  `json:"read_latency,omitempty"`
@@ -81,6 +85,8 @@ func SumTraffic(parts []*Traffic) Traffic {
 		sum.Writes += part.Writes
 		sum.DiskReads += part.DiskReads
 		sum.Keys += part.Keys
+		sum.BlindChains += part.BlindChains
+		sum.LastBackup = max(sum.LastBackup, part.LastBackup)
 		sum.Failures += part.Failures
 		sum.ReadLatency.add(part.ReadLatency)
 		sum.WriteLatency.add(part.WriteLatency)

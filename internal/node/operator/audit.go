@@ -13,7 +13,7 @@ import (
 // Every other request is logged, so a new one cannot be forgotten.
 var unaudited = []Action{
 	ActPosition, ActChanges, ActOldest, ActHeads, ActManagers, ActFunctions, ActInspect, ActRecall, ActCheckTag,
-	ActRelease, ActArchived, ActFill, ActInstall, ActFillTag, ActStandBy, ActReport, ActKeepListings, ActDeliver, ActDeliverFrom, ActSettle,
+	ActRelease, ActArchived, ActBackedUp, ActFill, ActInstall, ActFillTag, ActStandBy, ActReport, ActKeepListings, ActDeliver, ActDeliverFrom, ActSettle,
 }
 
 // auditNames has the operator's word for a request, where that is another than the wire's.

@@ -36,8 +36,8 @@ type Replica interface {
 	ReleaseLog() (view.Position, error)
 	// Seed installs a snapshot, unless the replica is a member or has a later log.
 	Seed(io.Reader) error
-	// NoteArchived is for the node's metrics.
-	NoteArchived()
+	// NoteBackup is for status and the node's metrics.
+	NoteBackup(byArchive bool)
 }
 
 // Serve answers one connection from a command. replicaOf returns nil for a chain that the node lacks.
@@ -107,8 +107,8 @@ func Serve(ctx context.Context, conn net.Conn, caller Caller, disk *store.Store,
 			respond(conn, Reply{}, nil)
 			staged.standBy(ctx, r, rows, replicaOf)
 			return nil
-		case r.Action == ActArchived:
-			replica.NoteArchived()
+		case r.Action == ActArchived || r.Action == ActBackedUp:
+			replica.NoteBackup(r.Action == ActArchived)
 		case r.Action == ActSeed:
 			err = seed(replica, r)
 		case slices.Contains(steps, r.Action):

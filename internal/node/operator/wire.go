@@ -44,6 +44,8 @@ const (
 
 	// ActArchived says that an archive has stored a cut.
 	ActArchived Action = "archived"
+	// ActBackedUp says that a whole backup has been stored.
+	ActBackedUp Action = "backed-up"
 
 	// ActManagers asks where the node finds them. It names no chain.
 	ActManagers Action = "managers"

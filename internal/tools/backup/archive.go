@@ -206,7 +206,7 @@ func Archive(ctx context.Context, options Options, location string, a Archiving)
 				err = r.advance(ctx, r.readable(ctx, r.active()), nil) // The chains that work must not fall off their feeds.
 			}
 		} else if err == nil {
-			r.announce(ctx)
+			r.announce(ctx, actArchived)
 			r.prune(ctx)
 		}
 		if ctx.Err() == nil && endsArchive(err) {
@@ -237,13 +237,14 @@ type archiver struct {
 	covered int64
 }
 
-// announce has a few nodes show in their metrics that a cut was stored. A metric of this process would vanish just when it matters.
-func (r *archiver) announce(ctx context.Context) {
+// announce tells a few nodes that a backup or a cut was stored, for status and their metrics. A metric of this process would vanish just when it matters.
+func (c *cluster) announce(ctx context.Context, what action) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	var telling sync.WaitGroup
-	for _, node := range r.status.Load().Chains[0].Members {
-		telling.Go(func() { r.ask(ctx, node, request{Action: actArchived}) }) // Any one of them is enough.
+	first := c.status.Load().Chains[0]
+	for _, node := range first.Members {
+		telling.Go(func() { c.ask(ctx, node, request{Action: what, Chain: first.ID}) }) // Any one of them is enough.
 	}
 	telling.Wait()
 }

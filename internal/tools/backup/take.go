@@ -91,6 +91,9 @@ func take(ctx context.Context, options Options, location string, forArchive bool
 		return nil, fmt.Errorf("%w; the cluster is unchanged, and %s holds no usable backup; run the same command again to carry on", err, location)
 	}
 	s.deleteLeftovers(ctx, s.unnamedBy(ctx, m, f.earlier != nil))
+	if !m.CutAt.IsZero() && len(m.Missing()) == 0 {
+		c.announce(ctx, actBackedUp)
+	}
 	return m, nil
 }
 

@@ -24,6 +24,7 @@ const (
 	actHold         = operator.ActHold
 	actRelease      = operator.ActRelease
 	actArchived     = operator.ActArchived
+	actBackedUp     = operator.ActBackedUp
 	actManagers     = operator.ActManagers
 	actFunctions    = operator.ActFunctions
 	actPurge        = operator.ActPurge
