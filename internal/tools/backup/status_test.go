@@ -20,6 +20,7 @@ func (s *shop) awaitVerdict(saying string, well bool) {
 	})
 }
 
+//ci:long
 func TestStatusShowsTheLastBackupEvenAfterARestart(t *testing.T) {
 	s := start(t, cluster.Config{Nodes: 1, Settings: view.Settings{Replicas: 1}})
 	s.awaitVerdict("NO BACKUP", true)
@@ -37,6 +38,7 @@ func TestStatusShowsTheLastBackupEvenAfterARestart(t *testing.T) {
 	s.awaitVerdict("The last backup", true)
 }
 
+//ci:long
 func TestStatusShowsABlindSpotUntilIDsAreTrusted(t *testing.T) {
 	dir, s := t.TempDir(), start(t, cluster.Config{Nodes: 1, Settings: view.Settings{Replicas: 1}})
 	_, err := backup.Take(clustertest.Context(t), s.options(), dir)
