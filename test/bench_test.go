@@ -43,7 +43,7 @@ func benchThrough(t *testing.T, c *cluster.Cluster, fault func()) {
 	must(t, bench.Start())
 
 	timeline := bufio.NewReader(pipe)
-	first, _ := timeline.ReadString('\n')
+	first := awaitTraffic(timeline)
 	fault()
 	rest, _ := io.ReadAll(timeline)
 	if err := bench.Wait(); err != nil {
@@ -58,4 +58,13 @@ func benchThrough(t *testing.T, c *cluster.Cluster, fault func()) {
 	if len(result.Errors) == 0 || result.Writes.Count == result.Writes.Failed {
 		t.Errorf("the run met no fault, or wrote nothing:\n%s%s", first, rest)
 	}
+}
+
+// awaitTraffic returns the first line that `picket bench` prints of its progress. Since this release, its estimate of what it writes comes before that.
+func awaitTraffic(timeline *bufio.Reader) string {
+	line, _ := timeline.ReadString('\n')
+	if strings.HasPrefix(line, "this writes about") {
+		line, _ = timeline.ReadString('\n')
+	}
+	return line
 }

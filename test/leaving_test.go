@@ -73,7 +73,7 @@ func startBench(t testing.TB, c *cluster.Cluster, rate string) (finish func() wo
 	timeline, err := bench.StderrPipe()
 	must(t, err)
 	must(t, bench.Start())
-	bufio.NewReader(timeline).ReadString('\n')
+	awaitTraffic(bufio.NewReader(timeline))
 	go io.Copy(io.Discard, timeline)
 	return func() (result workload.Result) {
 		must(t, bench.Process.Signal(os.Interrupt))

@@ -282,7 +282,7 @@ func startBenchOf(t *testing.T, binary string, c *cluster.Cluster) (finish func(
 	timeline, err := bench.StderrPipe()
 	must(t, err)
 	must(t, bench.Start())
-	bufio.NewReader(timeline).ReadString('\n')
+	awaitTraffic(bufio.NewReader(timeline))
 	go io.Copy(io.Discard, timeline)
 	return func() (result workload.Result) {
 		must(t, bench.Process.Signal(os.Interrupt))
