@@ -1,7 +1,9 @@
 package footprint
 
 import (
+	"fmt"
 	"math"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -15,11 +17,35 @@ type Files struct {
 	Strangers int
 }
 
+// usualClients bounds the default, since each connection also takes memory.
+const usualClients = 50_000
+
+// allowedClients is what AllowClients was given, or 0.
+var allowedClients atomic.Int64
+
+// AllowClients sets the clients' share for the whole process, before it opens its store. 0 stands for the default.
+func AllowClients(clients int) error {
+	if files := fileLimit(); clients > files/4*3 {
+		return fmt.Errorf("cannot allow %d clients: they may have three quarters of the limit on open files, which is %d; raise that limit", clients, files)
+	}
+	allowedClients.Store(int64(clients))
+	return nil
+}
+
 // OpenFiles returns the shares of this process's limit, which Go has already raised as far as it may.
-func OpenFiles() Files {
+func OpenFiles() Files { return shareFiles(fileLimit(), int(allowedClients.Load())) }
+
+func shareFiles(files, clients int) Files {
+	if clients == 0 {
+		clients = min(files/2, usualClients)
+	}
+	files = min(files, 2*(files-clients)) // If the clients have over half, the other shares shrink to fit.
+	return Files{Clients: clients, Strangers: min(files/16, 4096),
+		Tables: min(files/32*3, 8192), Directory: min(files/64*3, 4096), Blobs: files / 16}
+}
+
+func fileLimit() int {
 	limit := syscall.Rlimit{Cur: 1024} // the usual one, should the call fail
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	files := int(min(limit.Cur, math.MaxInt32))
-	return Files{Clients: min(files/2, 10_000), Strangers: min(files/16, 4096),
-		Tables: min(files/32*3, 8192), Directory: min(files/64*3, 4096), Blobs: files / 16}
+	return int(min(limit.Cur, math.MaxInt32))
 }
