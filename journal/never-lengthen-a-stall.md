@@ -44,7 +44,7 @@ A save is tried in the page cache with `RWF_NOWAIT`, on the event loop, and behi
 Go cannot take the thread's processor away meanwhile, so its next collection stops the whole node. The call may also write the file's time of access, through the file system's journal.
 
 Now `cachestat` says first whether the pages are there, and the files are opened without access times. That is one more system call for each save that is read.
-**It costs more on a miss:** pipelined saves of 10 KB from the disk take 143 µs of CPU each, where they took 60, and come half as fast. A thread that starts the fetches for the disk readers should win that back.
+**It cost more on a miss:** pipelined saves of 10 KB from the disk took 143 µs of CPU each, where they had taken 60, since each read put a disk reader to sleep. [Much of that is won back](#starting-the-fetches-together).
 Before Linux 6.5 the read goes through the scheduler, so a stall holds that worker of the loop, but neither leases nor reports.
 
 **The call would have killed every node that runs under our own unit.** `SystemCallFilter=@system-service` lacks it (systemd 252), and answers with SIGSYS, which cannot be caught.
@@ -63,3 +63,22 @@ Reading the code found more. A report took two locks that were held while the di
 - A map waits for a sync if it changes the settings, the nodes, the slots, or a chain's gaps, or once in 10,000 versions (M5). A plain change of view does not.
 - A report lists the folder `aside` if that has files, and waits for a head whose write is reading from the disk.
 - The program's own pages can be evicted, and are then read from the disk.
+
+## Starting the fetches together
+
+The loop now lists each value that it misses, and the next disk reader starts the fetches of the whole list before its own read (`blob/fetch.go`). That needs no thread of its own, and so no wake-up.
+
+One node of each build had 12,000 saves of 10 KB, which left the page cache before each turn. The builds took five turns each, on four cores of a busy machine. Cells are µs of CPU for a `GET`: the median, and the range.
+
+| `GET`s at a time | `e1856781` | Before | Now |
+|--:|--:|--:|--:|
+| 400 | 55 (44 to 57) | 76 (66 to 88) | 61 (49 to 64) |
+| 16 | 57 (52 to 59) | 76 (73 to 86) | 55 (50 to 61) |
+| 1 | 110 (103 to 161) | 131 (120 to 218) | 124 (115 to 128) |
+
+**Deep pipelines and lone reads still take about a tenth more than in `e1856781`,** and a quarter more in an earlier run at 400 (47 against 38).
+A lone read is also answered about 80 µs later, since its fetch no longer starts while its reader wakes. This disk is quick, so the loss to be won back was 1.4 to 1.7 times here, and not 2.4.
+
+- My first version listed only the misses of the general path, and gained nothing (62 to 75 µs, against 59 to 71). A short read that misses goes straight to a disk reader.
+- Starting the fetches before a reader counts as waiting, so that no other is woken meanwhile, was no better (45 to 66 µs, against 44 to 59).
+- A miss still takes one system call more than in `e1856781`.
