@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -147,19 +146,16 @@ func Run(ctx context.Context, options Options) error {
 	n.echoes = newEchoes(n)
 	n.startRounds()
 	defer n.loop.Close()
-	var listeners [view.PeerPort + 1]net.Listener
-	for port := range view.PeerPort + 1 {
-		network := transport.Network(transport.TCP{})
-		if port == view.PeerPort {
-			network = n.Network
-		}
-		listener, err := transport.ListenFor(transport.Admins, network, port.At(n.Listen))
-		if err != nil {
-			return err
-		}
-		defer listener.Close()
-		listeners[port] = listener
+	clients, err := n.listenForClients()
+	if err != nil {
+		return err
 	}
+	clients.close() // That was only to stop at once if a port is taken.
+	peers, err := transport.ListenFor(transport.Admins, n.Network, view.PeerPort.At(n.Listen))
+	if err != nil {
+		return err
+	}
+	defer peers.Close()
 
 	admin, err := transport.ListenFor(transport.Anyone, n.Network, view.NodeAdminPort.At(n.Listen))
 	if err != nil {
@@ -172,6 +168,10 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer n.store.Close()
 	defer n.rounds.stop()
+	if clients, err = n.listenForClients(); err != nil {
+		return err
+	}
+	defer clients.close()
 	n.copiesIn, n.copiesOut, n.backups = n.newCopies(), n.newCopies(), n.newCopyStream()
 	n.movesIn, n.movesOut = n.newLeisure(quietMoveShare), n.newLeisure(quietMoveShare)
 	// Only now, holding the folder's lock, is it certain that the last process has ended (L3).
@@ -212,9 +212,9 @@ func Run(ctx context.Context, options Options) error {
 	n.asks.client = control.NewArbiterClient(n.ctx, n.Network)
 	failed := make(chan error, 3)
 	n.background(func() { failed <- n.session.Run(n.ctx) })
-	n.background(func() { failed <- n.server.Serve(listeners[view.HeadPort], view.HeadPort) })
-	n.background(func() { failed <- n.server.Serve(listeners[view.ReplicaPort], view.ReplicaPort) })
-	n.background(func() { n.acceptPeers(listeners[view.PeerPort]) })
+	n.background(func() { failed <- n.server.Serve(clients[view.HeadPort], view.HeadPort) })
+	n.background(func() { failed <- n.server.Serve(clients[view.ReplicaPort], view.ReplicaPort) })
+	n.background(func() { n.acceptPeers(peers) })
 	n.background(func() { n.confirmMajorities(n.ctx) })
 	n.background(func() { n.confirmNearby(n.ctx) })
 	n.background(func() { n.tick(n.ctx) })
@@ -248,7 +248,7 @@ func Run(ctx context.Context, options Options) error {
 	n.server.Shutdown(finish)
 	last := n.incarnations()
 	stop()
-	listeners[view.PeerPort].Close()
+	peers.Close()
 	n.workers.Wait()
 	n.bidFarewell(last)
 	return err

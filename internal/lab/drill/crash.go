@@ -50,7 +50,7 @@ func crashAndRestart(r *run, title string, victims group, atOnce bool) (slowest 
 	r.awaitWrites(history.Now())
 	r.sleep(1.5) // for every write that the crash held up to end
 
-	// A write that is sent to a starting node waits until that has opened its store.
+	// A write that is sent to a starting node may wait until that has a map.
 	var slowestElsewhere time.Duration
 	for op := range r.opsSince(began) {
 		if !isNewWrite(op) {
