@@ -74,7 +74,7 @@ The parts were written side by side, and each then had a tester who had not writ
 A remembered hash tag made [scripts reach the wrong keys](bugs/scripts_took_the_last_scripts_tag.md), and our own systemd unit would have killed a node for a new system call.
 
 The first whole run of CI shared its cores with those trials, and failed 4 jobs of 643. One was that tag, one an [older race](bugs/restore_races_an_election.md), and one [the drill's own error](bugs/moment_overlooks_a_logged_repeat.md).
-The fourth, `TestDrillsCatchBrokenLeases`, met cores that stood still for 0.5 s, and **is not mended**: the staging of `moment` cannot survive a change of leader while maps are withheld.
+The fourth, `TestDrillsCatchBrokenLeases`, met cores that stood still for 0.5 s, and showed that [the staging of `moment` could not survive a change of leader](bugs/moment_staging_hangs_at_an_election.md).
 Nodes wrongly called themselves late 15 times in that run. None became a view, and a node now probes its disk before it says so. A false step aside could still fail a drill that expects no view.
 
 The second whole run, on a quiet machine, found that [`DBSIZE` could count an expired key](bugs/count_keeps_an_expired_key.md).

@@ -90,7 +90,8 @@ On real processes of a busy host, with every read and write checked. Nothing was
 | A roll from e1856781 | A lease while some mate is old. Under 100 ms once all nodes are new, even under old managers |
 | 21 faults in 46 s at 15,000 operations a second: crashes amid pauses, leavings, elections and lost packets | The ledger was right, and no request of the Go client failed |
 
-**A node that starts again at once holds up only the requests that are sent to it.** It listens before it has opened its store. In the drill those writes took up to 693 ms, and all others 225.
+**A node that starts again at once holds up only the requests that are sent to it.** It listened before it had opened its store. In the drill those writes took up to 693 ms, and all others 225.
+Its client ports now stay shut until then, and in one run on a quieter host the slowest write of either kind took 94 ms.
 
 No test failed if the bell alone counted as proof, or a closed pipe alone. Each now has one. The OOM killer was not tried: it sends SIGKILL.
 The slow log could name nobody for a write that had waited out a lease, since the node forgot a peer once that was removed. With that mended, 51 entries of 51 named it.

@@ -20,7 +20,7 @@ a sixteenth of the lease, for two leases, and its debt drained between stalls.
 | Its syncs take 20 ms, under a light load | Writes 40 ms longer | 4.6 ms, as in the other chains |
 | It pauses for 300 ms in every 3 s | Never acted on | Out at the third pause, after 6 s |
 | All that it sends takes 60 ms longer | Never acted on | Out after 2.7 s. With 30 ms it stayed, beside peers that took 11 ms |
-| It shares one core with eight busy loops | Write p99 of 107 ms | **The same.** See [what is left](#what-is-left) |
+| It shares one core with eight busy loops | Write p99 of 107 ms | Out after 2 to 3 s. See [below](#waiting-for-a-core) |
 
 The aim of 100 ms was missed on these cores. Of a stall's 120 ms, about:
 
@@ -107,14 +107,45 @@ So did 720 seeds of the simulator's story. Floods of reads and scripts at one no
 
 A link that lags by about the limit (30 ms, beside peers of 4) takes its node out and back, until the doubling terms end that.
 
+## Waiting for a core
+
+**A starved node was not caught.** Its timers were only 4 ms late, against a limit of 19, since the kernel soon runs a thread that has slept. What suffers is the work between.
+So twice a second a node at work reads each thread's `schedstat`, and its echoes carry how long it has waited for a core, and how much CPU it has used.
+One that waits far longer than its peers, and uses no more, is starved. One that uses more is only busy, and its work would follow it.
+
+| Six nodes, 20,000 operations a second; one shares its core with eight busy loops. One run each | Calm p99, reads and writes, ms | From 4 s on | Its places |
+|---|---|---|---|
+| Before | 1.8, 4.2 | 11.2, 24.1 | Kept |
+| Cured once its wait has halved | 1.2, 2.5 | 10.4, 18.8 | Left after 2 s, and came back twice in 13 s |
+| **Cured once its wait for each second of work is like the peers'** | 1.4, 3.3 | 2.0, 7.5 | Left after 3 s, and stayed out |
+
+A learner uses a third of a member's CPU, and so waits a third as long, which the first rule took for a cure. The aim of 1.5 times the calm p99 is met for reads and missed for writes,
+whose chains are short (W5), and whose five other nodes had three cores. In the drill `late`, thirteen processes share four cores and each node waits 0.5 to 1.4 s a second.
+The starved node's 2.3 does not stand out there, so that drill only reports.
+
+**The same count explains false steps aside.** We ran `TestALeavingNodeSendsItsClientsElsewhere` on two cores beside four to eight busy loops. In three runs of three, a node that had just restarted
+called itself late: syncs of 59 and 69 ms against its peers' 7 and 13, or pauses of 792 ms against 98. It was catching up, while every node waited 2 to 3 s a second for a core.
+The least delays now grow with the peers' wait beyond 500 ms a second, which puts each of those under its limit (reasoned from the figures).
+
+That test's own errors came as nodes *joined*, on cores that gave it half of what it uses. A view then took over W7's 1.3 s to open, with the managers' commits at 230 ms and the newcomer's syncs at 90 to 800.
+**A wrong guess** was that loaders at a low priority held the process up: the test failed alike without that priority. A newcomer could wait with its joins until it has caught up with all of its chains. That was not built.
+
+## Measured, and left alone
+
+| One run of 50,000 operations a second, the median second's p99 in ms | Reads | Writes |
+|---|---|---|
+| One node loses 1% of its packets | 2.7, against 2.5 before | 14.0, against 11.8 |
+| One disk takes 100 ms for each read | 3.3, against 8.5 on a host that was then busier | 13.0, against 22.0 |
+
+Neither node steps aside, and neither needs to: [lost packets](lost-packets.md) are sent again early, and [slow reads go elsewhere](cold-players.md#a-slow-disk). With loss, 2 seconds of 20 still had a p99 of over 75 ms.
+
 ## What is left
 
-- **A node that is starved of CPU is not caught.** Echoes use the link for leases and not the event loop, a timer is excused while the process is at work, and 11 rounds of 12 must be late.
-  Those keep the busiest node of a loaded cluster in its place, and which of them hides the starved one was not found. The kernel's count of time spent waiting for a core would tell the two apart.
-- **Loss of 1% is not caught,** since a node goes by its quickest echo. Nor is a disk that is slow only to read.
 - **Three sick disks of nine within 16 s count as noise,** and later stalls of that length are then waited out.
 - **The old limits for slow disks and late answers stay** (`diskWatch`, and M6's complaints). They alone serve format 10, chains of three, and a node that is late from its own work.
   They are also what makes the simulator's main story remove a member that still answers. To delete them, first give every story echoes.
 - **A replacement is felt.** As 50 copies began and joined on these cores, the slowest write took 0.4 to 0.6 s.
 - **A map that changes the stored summary waits for the disk** (M5). That is one in 10,000, or a change of the settings, the nodes or the slots. Views still reach the node from its mates (V3).
-- **The Go client gives up a connection** that has been silent for 300 ms, if its node is in no chain. That now includes a node that is aside. No run met it.
+- **The Go client gives up a connection** that has been silent for 300 ms, if its node is in no chain. That includes a node that is aside. Such a node answers its kept replies
+  within milliseconds, so one that is silent for so long is better left (reasoned). No run met it.
+- **A node that restarts slowly is replaced,** in a cluster whose copies take less than the grace (C6), and then gets chains back by copying.
