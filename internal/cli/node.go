@@ -43,12 +43,14 @@ type NodeCommand struct {
 	Cache    ByteSize `placeholder:"SIZE" help:"Memory for caching data. The node uses at most about 1 GB more (default: nearly half of the machine's or container's memory)."`
 	CopyRate ByteSize `default:"200MiB" help:"The most that this node sends in a second to new replicas, and to backups, and that it receives. Less while its disk is slow."`
 
+	MaxClients int `placeholder:"N" help:"The most connections from clients, up to three quarters of the limit on open files (default: half of that limit, or 50000 if that is less)."`
+
 	ScrubEvery time.Duration `default:"168h" help:"How often each chain's replicas are read in full and compared; 0 for never. Give every node the same."`
 
 	// A FeedRetention of 0 saves 4% of the bytes written and under 2% of the CPU (journal/feed.md). The feed is kept since history cannot
 	// be turned on afterwards, and since a node that has been away catches up from it. Choose 0 only if nobody reads it and disk is short.
 	FeedRetention time.Duration `default:"24h" help:"How long this node keeps changes for the change feed; 0 for not at all."`
-	FeedSize      ByteSize      `placeholder:"SIZE" help:"The most disk that the change feed takes, for all chains. Beyond it, the oldest changes go early (default: 1GiB, or a sixteenth of a small disk; and up to 16GiB, or an eighth, while another node is away and will need them)."`
+	FeedSize      ByteSize      `placeholder:"SIZE" help:"The most disk that the change feed takes, for all chains. Beyond it, the oldest changes go early (default: a sixteenth of the disk, but at most 1GiB once the disk is three quarters full; and more while another node is away and will need them)."`
 	// WriteWindow trades purchases' latency for bulk writers' rate. A quarter of the default halved the first, and nearly halved the second
 	// (journal/impatient-clients.md). The default is at the knee. Lower it if batch jobs may take twice as long; the help says when to raise it.
 	WriteWindow ByteSize `default:"512KiB" help:"The bytes of writes that this node's busy clients usually have under way together; it grows by itself while purchases are quick. Raise it if a write takes over 50 ms even on a quiet cluster."`
@@ -63,6 +65,9 @@ type NodeCommand struct {
 func (c *NodeCommand) Validate() error {
 	if c.Round < 0 || c.Round > 25*time.Millisecond {
 		return errors.New("--round must be from 0 to 25ms, since a write waits about four times as long")
+	}
+	if c.MaxClients < 0 {
+		return errors.New("--max-clients must not be negative")
 	}
 	return nil
 }
@@ -86,6 +91,9 @@ func (c *NodeCommand) RunIn(signalled context.Context, env Environment) error {
 	hangups := catchHangups()
 	addr, err := c.Listen.advertised(c.Advertise)
 	if err != nil {
+		return err
+	}
+	if err := footprint.AllowClients(c.MaxClients); err != nil {
 		return err
 	}
 	network, err := c.secure(c.Listen, addr, false, c.relayed(env.Network))
