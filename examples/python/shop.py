@@ -2,10 +2,11 @@
 
 import json
 import time
+from contextlib import suppress
 
 from picket import IDReused, Refused, Step, Store
 
-# Gifts and bids wait here. A busy game has many such tags, and picks one by the recipient or the lot.
+# Gifts and bids wait here, each under a name that is unique in the game. A busy game has many such tags, and picks by recipient or lot.
 ESCROW = "{escrow}"
 
 
@@ -166,6 +167,9 @@ class Shop:
         players = 0
         for wallet in self.store.scan("{p[:#]*}:wallet"):
             tag = wallet.removesuffix(":wallet")
-            self.store.txn(tag, f"grant:{grant}", [("INCRBY", wallet, positive(coins)), line(tag, coins, "grant")])
-            players += 1
+            with suppress(Refused):  # The player was erased meanwhile.
+                self.store.txn(tag, f"grant:{grant}", [
+                    ("REQUIRE", "EQ", 1, "EXISTS", wallet), ("INCRBY", wallet, positive(coins)), line(tag, coins, "grant"),
+                ])
+                players += 1
         return players

@@ -1,7 +1,7 @@
 // A shop's rules. Every call may be repeated, by any process, and takes effect once. day.ts plays them all.
 import { IDReused, Refused, type Step, type Store } from "@tallow-arcade/picket";
 
-/** Gifts and bids wait here. A busy game has many such tags, and picks one by the recipient or the lot. */
+/** Gifts and bids wait here, each under a name that is unique in the game. A busy game has many such tags, and picks by recipient or lot. */
 const escrow = "{escrow}";
 
 /** A tag ends at its first brace. */
@@ -17,18 +17,22 @@ function positive(coins: number): number {
   return coins;
 }
 
+async function applied(request: Promise<unknown>): Promise<boolean> {
+  try {
+    await request;
+    return true;
+  } catch (error) {
+    if (error instanceof Refused) return false;
+    throw error;
+  }
+}
+
 /** A call resolves to false if it was refused. */
 export class Shop {
   constructor(private readonly store: Store) {}
 
-  private async transfer(home: string, id: string, steps: Step[]): Promise<boolean> {
-    try {
-      await this.store.transfer(home, id, steps);
-      return true;
-    } catch (error) {
-      if (error instanceof Refused) return false;
-      throw error;
-    }
+  private transfer(home: string, id: string, steps: Step[]): Promise<boolean> {
+    return applied(this.store.transfer(home, id, steps));
   }
 
   /** Pays out an app store's receipt. The ID is under the receipt's tag, so it pays once in the whole game. */
@@ -174,8 +178,8 @@ export class Shop {
     let players = 0;
     for await (const wallet of this.store.scan("{p[:#]*}:wallet")) {
       const tag = String(wallet).slice(0, -":wallet".length);
-      await this.store.txn(tag, `grant:${grant}`, [["INCRBY", wallet, positive(coins)], line(tag, coins, "grant")]);
-      players++;
+      const steps = [["REQUIRE", "EQ", 1, "EXISTS", wallet], ["INCRBY", wallet, positive(coins)], line(tag, coins, "grant")];
+      if (await applied(this.store.txn(tag, `grant:${grant}`, steps))) players++; // Or else the player was erased meanwhile.
     }
     return players;
   }
