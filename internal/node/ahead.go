@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"unsafe"
 
 	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
@@ -31,6 +32,21 @@ func (c *cluster) expectMessages(messages []chain.Message) {
 	expect(group)
 }
 
+// expectTicks is expect for the replicas that are about to get a Tick, which uses what a lease's message does.
+func expectTicks(replicas []*replica) {
+	group := make([]upcoming, 0, peer.GroupSize)
+	for _, r := range replicas {
+		prefetch.Value(r.logic)
+		group = append(group, upcoming{replica: r, lease: true, message: true})
+	}
+	expect(group)
+}
+
+// prefetch asks for the fields that every event uses.
+func (r *replica) prefetch() {
+	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(r)), unsafe.Offsetof(r.mailbox)+unsafe.Sizeof(r.mailbox.waiting)))
+}
+
 // maxEffectsAhead is how much of an entry is asked for. The processor follows a longer run of bytes by itself.
 const maxEffectsAhead = 512
 
@@ -38,7 +54,7 @@ const maxEffectsAhead = 512
 // for the whole group, so that the group waits for memory three or four times, and not twenty times for each event.
 func expect(group []upcoming) {
 	for _, u := range group {
-		prefetch.Value(u.replica)
+		u.replica.prefetch()
 	}
 	for _, u := range group {
 		if u.signal != 0 {
@@ -59,42 +75,43 @@ func expect(group []upcoming) {
 			r.mu.Unlock()
 		}
 	}
-	applying := make([]upcoming, 0, peer.GroupSize)
-	for _, u := range group {
-		if r := u.replica; !u.lease && u.signal != chain.Append && r.mu.TryLock() {
-			entries, applied := r.logic.Foresee(u.prospect)
-			if !u.message && len(entries) > 0 {
-				r.logic.PrefetchFields()
-				r.logic.PrefetchFlow()
-			}
-			if applied {
-				applying = append(applying, u)
-			}
-			for i := range entries {
-				effects := entries[i].Effects
-				prefetch.Bytes(effects[:min(len(effects), maxEffectsAhead)])
-			}
-			r.mu.Unlock()
-		}
-	}
-	if len(applying) > 1 {
-		expectApplies(applying)
-	}
+	expectEntries(group)
 }
 
 var aheads = sync.Pool{New: func() any { return new(store.Ahead) }}
 
-// expectApplies shows the store all the entries that a group will apply, so that it fetches their keys together.
-func expectApplies(group []upcoming) {
-	ahead := aheads.Get().(*store.Ahead)
-	defer aheads.Put(ahead)
-	for _, u := range group {
-		if r := u.replica; r.mu.TryLock() {
-			if entries, applied := r.logic.Foresee(u.prospect); applied {
-				ahead.Add(r.disk, entries)
-			}
-			r.mu.Unlock()
+// expectEntries fetches the entries that a group will mark. It shows the store all that the group will apply, so that
+// it fetches their keys together.
+func expectEntries(group []upcoming) {
+	var ahead *store.Ahead
+	for i := range group {
+		u := &group[i]
+		r := u.replica
+		if u.lease || u.signal == chain.Append || !r.mu.TryLock() {
+			continue
 		}
+		entries, applied := r.logic.Foresee(u.prospect)
+		if !u.message && len(entries) > 0 {
+			if u.signal == chain.Mark {
+				r.logic.PrefetchFields()
+			}
+			r.logic.PrefetchFlow()
+		}
+		if applied && len(group) > 1 {
+			if ahead == nil {
+				ahead = aheads.Get().(*store.Ahead)
+			}
+			ahead.Add(r.disk, entries)
+		} else {
+			for i := range entries {
+				effects := entries[i].Effects
+				prefetch.Bytes(effects[:min(len(effects), maxEffectsAhead)])
+			}
+		}
+		r.mu.Unlock()
 	}
-	ahead.Fetch()
+	if ahead != nil {
+		ahead.Fetch()
+		aheads.Put(ahead)
+	}
 }

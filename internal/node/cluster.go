@@ -100,18 +100,6 @@ func (n *node) flush() {
 	}
 }
 
-func (n *node) holdLinks(on bool) {
-	if c := n.cluster.Load(); c != nil {
-		c.mesh.Hold(on)
-	}
-}
-
-func (n *node) sendHeld() {
-	if c := n.cluster.Load(); c != nil {
-		c.mesh.FlushAll()
-	}
-}
-
 func (n *node) join(m *view.Map) *cluster {
 	c := &cluster{short: map[view.ChainID]bool{}}
 	c.found = n.store.Chains()
@@ -123,7 +111,7 @@ func (n *node) join(m *view.Map) *cluster {
 		Doubted:        func(node string) bool { return doubted(c.latest.Load(), node) },
 		RequiredFormat: func() format.Level { return c.latest.Load().Settings.RequiredFormat },
 		Deliver:        n.deliver, DeliverSignals: n.deliverSignals, Expect: c.expectMessages, Refused: n.onRefused, Now: now,
-		Led: n.session.HasLeader, Marks: n.session.Marks, Believe: n.session.Believe,
+		Led: n.session.HasLeader, Marks: n.session.Marks, Believe: n.session.Believe, AfterTurn: n.rounds.turnsEnd.Wake,
 	})
 	// Clients are served from the moment that c is stored, and would take a chain with no view for one that is not ours.
 	for id, entry := range m.Chains {

@@ -22,11 +22,18 @@ import (
 // replica joins a chain.Replica to this node's disk and links. It has no
 // goroutine: whichever one has an event for it takes its lock and runs it.
 type replica struct {
+	// Every event uses the fields up to the mailbox's count, so those lie together.
 	node *node
 	id   view.ChainID
 	disk *store.Chain
 	gate *chain.Gate
 	log  store.Appender
+
+	mu    sync.Mutex
+	logic *chain.Replica
+	// justApplied is for the logic to hear of once the present event has returned.
+	justApplied view.Seq
+	toApply     []kv.Entry // by applyAside, which is running if there are any
 
 	mailbox    mailbox
 	tickPosted atomic.Int64   // when the tick that waits in the mailbox was put there, or 0
@@ -36,15 +43,11 @@ type replica struct {
 	surplus sync.Map
 	mover   mover
 
-	mu      sync.Mutex
-	logic   *chain.Replica
-	alarm   *time.Timer // for TickAfter
-	alarmAt chain.Time
-	// justApplied is for the logic to hear of once the present event has returned.
-	justApplied view.Seq
-	toApply     []kv.Entry // by applyAside, which is running if there are any
-	lookedUp    []kv.Entry // for the present event
-	withheld    bool       // no old entry may go out in it
+	// The lock guards these too.
+	alarm    *time.Timer // for TickAfter
+	alarmAt  chain.Time
+	lookedUp []kv.Entry // for the present event
+	withheld bool       // no old entry may go out in it
 }
 
 func (n *node) newReplica(id view.ChainID, settings view.Settings) *replica {
@@ -143,9 +146,9 @@ func (r *replica) write(write chain.Write) {
 }
 
 // flushSoon flushes the links after the loop's tasks that are ready, so that their questions and writes share packets.
-// Amid a beat, which makes all clients ready at once, it waits only for the present task.
+// Amid a beat, which makes all clients ready at once, what is urgent waits only for the present task.
 func (n *node) flushSoon() {
-	if n.cluster.Load().mesh.FlushDue() {
+	if n.cluster.Load().mesh.FlushLater() {
 		n.flusher.Hurry()
 	}
 }

@@ -15,12 +15,13 @@ import (
 //
 // On a quiet node the log syncs as soon as it has an entry, and the replicas hear of that at once. On a busy one the log
 // starts a sync once in a round. The replicas hear of it in the next exchange, and only then make its keys dirty (W3).
-// From that exchange until the next sync begins the links hold nothing back, so each member's sync has the same entries.
+// From that exchange until the next sync begins, entries leave after each turn, so each member's sync has the same ones.
 type rounds struct {
-	links   links
-	loop    *eventloop.Loop
-	tell    func([]upcoming)
-	maySync wait.Signal
+	turnsEnd *eventloop.Task // runs after the tasks that were ready when it was woken
+	links    links
+	loop     *eventloop.Loop
+	tell     func([]upcoming)
+	maySync  wait.Signal
 
 	mu      sync.Mutex
 	untold  []upcoming
@@ -30,10 +31,23 @@ type rounds struct {
 
 // links are a node's, as its rounds use them.
 type links interface {
-	// holdLinks sends all that is queued, and says whether entries are to wait from now on.
-	holdLinks(bool)
+	// paceLinks sends all that is queued, and sets the pace from now on.
+	paceLinks(peer.Pace)
 	// sendHeld sends all that is queued.
 	sendHeld()
+	// endTurn sends what has waited for the end of a turn.
+	endTurn()
+}
+
+func (n *node) paceLinks(p peer.Pace) { n.withMesh(func(m *peer.Mesh) { m.SetPace(p) }) }
+func (n *node) sendHeld()             { n.withMesh((*peer.Mesh).FlushAll) }
+func (n *node) endTurn()              { n.withMesh((*peer.Mesh).EndTurn) }
+
+// withMesh does nothing until the node has joined its cluster.
+func (n *node) withMesh(do func(*peer.Mesh)) {
+	if c := n.cluster.Load(); c != nil {
+		do(c.mesh)
+	}
 }
 
 func (n *node) startRounds() {
@@ -42,8 +56,9 @@ func (n *node) startRounds() {
 }
 
 func newRounds(loop *eventloop.Loop, period time.Duration, links links, tell func([]upcoming)) *rounds {
-	r := &rounds{loop: loop, links: links, tell: tell, maySync: wait.NewSignal()}
-	loop.KeepRounds(period, r.exchange, r.beginSync)
+	r := &rounds{loop: loop, links: links, tell: tell, maySync: wait.NewSignal(), turnsEnd: loop.NewTask()}
+	loop.KeepRounds(period, func() { r.exchange(peer.ByTurn) }, r.beginSync)
+	r.turnsEnd.Start(links.endTurn)
 	return r
 }
 
@@ -77,19 +92,20 @@ func (r *rounds) afterSync(synced []upcoming, entries int, atOnce bool) {
 	}
 }
 
-func (r *rounds) exchange() {
+func (r *rounds) exchange(then peer.Pace) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.missed = true
 	r.tellUntold()
-	r.links.holdLinks(false)
+	r.links.paceLinks(then)
 }
 
 func (r *rounds) beginSync(inRounds bool) {
 	r.maySync.Wake()
-	r.links.holdLinks(inRounds)
-	if !inRounds { // A sync that has ended since the last exchange would wait for another in vain.
-		r.exchange()
+	if inRounds {
+		r.links.paceLinks(peer.ByRound)
+	} else { // A sync that has ended since the last exchange would wait for another in vain.
+		r.exchange(peer.AtOnce)
 	}
 }
 

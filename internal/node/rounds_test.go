@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/server/eventloop"
 )
 
@@ -44,10 +45,13 @@ func (r *roundsRig) locked(f func()) {
 	f()
 }
 
-func (r *roundsRig) holdLinks(on bool) {
-	r.locked(func() { r.holding = on })
+func (r *roundsRig) paceLinks(p peer.Pace) {
+	r.locked(func() { r.holding = p == peer.ByRound })
 	r.sendHeld()
 }
+
+// endTurn has nothing to do, since each of the rig's entries is a turn of its own.
+func (r *roundsRig) endTurn() {}
 
 func (r *roundsRig) sendHeld() { r.locked(r.flush) }
 

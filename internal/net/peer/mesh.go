@@ -43,6 +43,8 @@ type Options struct {
 	Expect func([]chain.Message)
 	// DeliverSignals is Expect and Deliver for a group of signals.
 	DeliverSignals func(now chain.Time, from string, signals []chain.Signal)
+	// AfterTurn has EndTurn called once the clients that are ready have been served. Only a Mesh that is given a Pace needs it.
+	AfterTurn func()
 	// Refused says that nothing listens where a node should.
 	Refused func(node string)
 	Now     func() chain.Time
@@ -60,9 +62,9 @@ type Mesh struct {
 	// failingAt has the address of each node whose last dial failed.
 	failingAt sync.Map
 
-	// These links have messages to flush. A patient link has only such as mayWait.
+	// These links have messages to flush. A patient link has only such as the pace holds.
 	urgent, patient linkSet
-	holding         atomic.Bool
+	paced           atomic.Uint32 // a Pace
 }
 
 // NewMesh returns a Mesh that lasts until ctx ends.
@@ -113,66 +115,4 @@ func (m *Mesh) addPeer(node string) links {
 		m.peers.Store(&peers)
 	}
 	return peers[node]
-}
-
-// Flush starts the queued messages on their way. Whoever has a batch of events
-// calls it after the last: a system call costs far more than a message does.
-func (m *Mesh) Flush() {
-	m.urgent.flush()
-	if !m.holding.Load() {
-		m.patient.flush()
-	}
-}
-
-// FlushDue reports whether Flush would send anything.
-func (m *Mesh) FlushDue() bool {
-	return m.urgent.size.Load() > 0 || !m.holding.Load() && m.patient.size.Load() > 0
-}
-
-// Hold sends all that is queued, and says whether to hold messages back from now on. While it is on, Flush
-// leaves entries and durable marks in their queues, unless an urgent message goes the same way.
-func (m *Mesh) Hold(on bool) {
-	m.holding.Store(on)
-	m.FlushAll()
-}
-
-// FlushAll is Flush, and also sends what is held back.
-func (m *Mesh) FlushAll() {
-	m.urgent.flush()
-	m.patient.flush()
-}
-
-// mayWait reports whether a message is part of the steady flow of writes. Reads, leases and
-// changes of view wait for the other messages, so those are never held back. A commit is among them, since it makes keys clean.
-func mayWait(kind chain.Kind) bool {
-	return kind == chain.Append || kind == chain.Mark
-}
-
-// linkSet is a list of links to flush.
-type linkSet struct {
-	size  atomic.Int32 // spares most calls of flush the lock
-	mu    sync.Mutex
-	links []*link
-}
-
-func (s *linkSet) add(l *link) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.links = append(s.links, l)
-	s.size.Add(1)
-}
-
-// flush leaves alone the links that are added meanwhile, or on a busy node it might never end.
-func (s *linkSet) flush() {
-	if s.size.Load() == 0 {
-		return
-	}
-	s.mu.Lock()
-	links := append(make([]*link, 0, 8), s.links...)
-	s.links = s.links[:0]
-	s.size.Store(0)
-	s.mu.Unlock()
-	for _, l := range links {
-		l.flush()
-	}
 }

@@ -135,7 +135,7 @@ func TestOnlyTheFlowOfWritesIsHeldBack(t *testing.T) {
 
 		send(chain.Append)
 		expect("with no hold", chain.Append)
-		mesh.Hold(true)
+		mesh.SetPace(ByRound)
 		send(chain.Append, chain.Mark, chain.Ask)
 		expect("during a hold", chain.Ask)
 		send(chain.Question)
@@ -146,16 +146,16 @@ func TestOnlyTheFlowOfWritesIsHeldBack(t *testing.T) {
 		mesh.FlushAll()
 		expect("as all was flushed", chain.Mark)
 		send(chain.Append)
-		mesh.Hold(false)
+		mesh.SetPace(AtOnce)
 		expect("as the hold ended", chain.Append)
 
-		for _, holding := range []bool{false, true} {
+		for _, pace := range []Pace{AtOnce, ByRound} {
 			for _, kind := range []chain.Kind{chain.Append, chain.Question} {
-				mesh.Hold(holding)
+				mesh.SetPace(pace)
 				synctest.Wait()
 				mesh.Send("n1", &chain.Message{Kind: kind})
-				if want := !holding || kind == chain.Question; mesh.FlushDue() != want {
-					t.Errorf("with kind %d queued and the hold %v, a flush is due is not %v", kind, holding, want)
+				if want := pace == AtOnce || kind == chain.Question; mesh.FlushLater() != want {
+					t.Errorf("with kind %d queued and pace %d, a flush is due is not %v", kind, pace, want)
 				}
 			}
 		}
