@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -15,32 +14,25 @@ type Pace uint32
 const (
 	// AtOnce has nothing wait.
 	AtOnce Pace = iota
-	// ByTurn has a star's entries, and questions, wait until the node has served the clients that are ready.
+	// ByTurn has a star's entries wait until the node has served the clients that are ready.
 	// A line's entries do not wait, since they have several hops to make before the next sync.
 	ByTurn
 	// ByRound has all entries and marks wait for FlushAll.
 	ByRound
 )
 
-var questionsWait = os.Getenv("QUESTIONS_WAIT") != ""
-
-// holds reports whether a message in the long form waits. Leases and changes of view never do. Nor does a commit, which
-// makes keys clean.
+// holds reports whether a message in the long form waits. Reads, leases and changes of view wait for the other kinds, so
+// those are never held back. A commit is among them, since it makes keys clean.
 func (p Pace) holds(m *chain.Message) bool {
-	switch m.Kind {
-	case chain.Append, chain.Mark:
-		return p == ByRound && !m.Opening
-	case chain.Question:
-		return p == ByTurn && !m.Opening && questionsWait
-	}
-	return false
+	return p == ByRound && (m.Kind == chain.Append || m.Kind == chain.Mark) && !m.Opening
 }
 
 func (p Pace) holdsSignal(kind chain.Kind) bool {
 	return kind == chain.Append && p != AtOnce || kind == chain.Mark && p == ByRound
 }
 
-func (m *Mesh) pace() Pace { return Pace(m.paced.Load()) }
+// Pace returns what was last set.
+func (m *Mesh) Pace() Pace { return Pace(m.paced.Load()) }
 
 // SetPace sends all that is queued, and sets the pace from now on.
 func (m *Mesh) SetPace(p Pace) {
@@ -56,16 +48,17 @@ func (m *Mesh) Flush() {
 
 // FlushLater sees to the messages that wait, and makes no packet itself. It reports whether others need a Flush.
 func (m *Mesh) FlushLater() (urgent bool) {
-	if m.patient.size.Load() > 0 && m.pace() != ByRound {
+	if m.patient.size.Load() > 0 && m.Pace() != ByRound {
 		m.AfterTurn()
 	}
 	return m.urgent.size.Load() > 0
 }
 
-// EndTurn sends what has waited for the end of the turn.
+// EndTurn is Flush, and also sends what has waited for the end of the turn.
 func (m *Mesh) EndTurn() {
-	if m.pace() != ByRound {
-		m.FlushAll()
+	m.urgent.flush()
+	if m.Pace() != ByRound {
+		m.patient.flush()
 	}
 }
 
