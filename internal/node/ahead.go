@@ -32,16 +32,6 @@ func (c *cluster) expectMessages(messages []chain.Message) {
 	expect(group)
 }
 
-// expectTicks is expect for the replicas that are about to get a Tick, which uses what a lease's message does.
-func expectTicks(replicas []*replica) {
-	group := make([]upcoming, 0, peer.GroupSize)
-	for _, r := range replicas {
-		prefetch.Value(r.logic)
-		group = append(group, upcoming{replica: r, lease: true, message: true})
-	}
-	expect(group)
-}
-
 // prefetch asks for the fields that every event uses.
 func (r *replica) prefetch() {
 	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(r)), unsafe.Offsetof(r.mailbox)+unsafe.Sizeof(r.mailbox.waiting)))

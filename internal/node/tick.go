@@ -2,15 +2,12 @@ package node
 
 import (
 	"context"
-	"math"
-	"slices"
 	"time"
 
-	"github.com/tallow-arcade/picket/internal/model/view"
-	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/sys/footprint"
 	"github.com/tallow-arcade/picket/internal/sys/leaseclock"
+	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
 
@@ -39,8 +36,12 @@ func (n *node) tick(ctx context.Context) {
 		at, due := now(), next
 		awake, nextBeat := n.pairs.Tick(at)
 		next = min(nextBeat, at+time.Second)
-		for group := range slices.Chunk(awake, peer.GroupSize) {
-			next = min(next, n.tickGroup(at, group))
+		for _, id := range awake {
+			if r := n.cluster.Load().replica(id); r != nil {
+				next = min(next, r.tick(at))
+				n.courier.Stirred(id)
+				n.freeIfGone(r)
+			}
 		}
 		n.flush()
 		n.askArbiters()
@@ -63,24 +64,6 @@ func (n *node) tick(ctx context.Context) {
 	}
 }
 
-// tickGroup fetches the memory of a few replicas together, and ticks them. It returns when the first wants its next tick.
-func (n *node) tickGroup(at chain.Time, ids []view.ChainID) (next chain.Time) {
-	group := make([]*replica, 0, peer.GroupSize)
-	for _, id := range ids {
-		if r := n.cluster.Load().replica(id); r != nil {
-			group = append(group, r)
-		}
-	}
-	expectTicks(group)
-	next = math.MaxInt64
-	for _, r := range group {
-		next = min(next, r.tick(at))
-		n.courier.Stirred(r.id)
-		n.freeIfGone(r)
-	}
-	return next
-}
-
 // noteDelay makes the node count as busy if work that leases depend on was done long after it was due.
 func (n *node) noteDelay(due chain.Time) {
 	lease, at := n.Map().Settings.Lease, now()
@@ -101,8 +84,14 @@ func (n *node) tickerHangs(at chain.Time) bool {
 
 // tick returns when the replica wants the next.
 func (r *replica) tick(at chain.Time) (next chain.Time) {
+	prefetch.Value(r.logic)
+	tick := func(logic *chain.Replica) {
+		logic.PrefetchLists()
+		logic.PrefetchPromises()
+		next = logic.Tick(at)
+	}
 	r.node.tickBegan.Store(int64(leaseclock.NoEarlierThanNow()))
-	ticked := r.tryStep(func(logic *chain.Replica) { next = logic.Tick(at) })
+	ticked := r.tryStep(tick)
 	r.node.tickBegan.Store(0)
 	if ticked {
 		return next
