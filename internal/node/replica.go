@@ -115,6 +115,12 @@ func (r *replica) HeadLost() (ago time.Duration, lost bool) {
 	return now() - at, true
 }
 
+func (r *replica) Await(read chain.Read) {
+	r.logic.PrefetchFields()
+	r.step(func(logic *chain.Replica) { logic.Await(now(), read) })
+	r.node.flushSoon()
+}
+
 func (r *replica) Write(write chain.Write) {
 	switch client, ok := write.(interface{ Request() *command.Request }); {
 	case ok && client.Request().IsTransfer():

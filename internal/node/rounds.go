@@ -18,7 +18,6 @@ import (
 // From that exchange until the next sync begins, entries leave after each turn, so each member's sync has the same ones.
 type rounds struct {
 	turnsEnd *eventloop.Task // runs after the tasks that were ready when it was woken
-	reads    heldReads
 	links    links
 	loop     *eventloop.Loop
 	tell     func([]upcoming)
@@ -59,10 +58,7 @@ func (n *node) startRounds() {
 func newRounds(loop *eventloop.Loop, period time.Duration, links links, tell func([]upcoming)) *rounds {
 	r := &rounds{loop: loop, links: links, tell: tell, maySync: wait.NewSignal(), turnsEnd: loop.NewTask()}
 	loop.KeepRounds(period, func() { r.exchange(peer.ByTurn) }, r.beginSync)
-	r.turnsEnd.Start(func() {
-		r.reads.release()
-		links.endTurn()
-	})
+	r.turnsEnd.Start(links.endTurn)
 	return r
 }
 

@@ -59,7 +59,7 @@ func newLink(mesh *Mesh, node string) *link {
 func (l *link) enqueue(m *chain.Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.admit(l.mesh.Pace().holds(m)) {
+	if l.admit(l.mesh.pace().holds(m)) {
 		l.queue.add(m)
 	}
 }
@@ -68,7 +68,7 @@ func (l *link) enqueue(m *chain.Message) {
 func (l *link) Signal(s chain.Signal) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.admit(l.mesh.Pace().holdsSignal(s.Kind)) {
+	if l.admit(l.mesh.pace().holdsSignal(s.Kind)) {
 		l.queue.addSignal(&s)
 	}
 }

@@ -31,8 +31,7 @@ func (p Pace) holdsSignal(kind chain.Kind) bool {
 	return kind == chain.Append && p != AtOnce || kind == chain.Mark && p == ByRound
 }
 
-// Pace returns what was last set.
-func (m *Mesh) Pace() Pace { return Pace(m.paced.Load()) }
+func (m *Mesh) pace() Pace { return Pace(m.paced.Load()) }
 
 // SetPace sends all that is queued, and sets the pace from now on.
 func (m *Mesh) SetPace(p Pace) {
@@ -48,7 +47,7 @@ func (m *Mesh) Flush() {
 
 // FlushLater sees to the messages that wait, and makes no packet itself. It reports whether others need a Flush.
 func (m *Mesh) FlushLater() (urgent bool) {
-	if m.patient.size.Load() > 0 && m.Pace() != ByRound {
+	if m.patient.size.Load() > 0 && m.pace() != ByRound {
 		m.AfterTurn()
 	}
 	return m.urgent.size.Load() > 0
@@ -57,7 +56,7 @@ func (m *Mesh) FlushLater() (urgent bool) {
 // EndTurn is Flush, and also sends what has waited for the end of the turn.
 func (m *Mesh) EndTurn() {
 	m.urgent.flush()
-	if m.Pace() != ByRound {
+	if m.pace() != ByRound {
 		m.patient.flush()
 	}
 }
