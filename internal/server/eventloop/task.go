@@ -20,6 +20,8 @@ type Task struct {
 	patient  bool
 	requests int // in this run, while it was patient
 
+	writing writing
+
 	// The loop's lock guards these.
 	run          func() // nil before Start and after End
 	woken        bool   // since its last run began
@@ -47,6 +49,21 @@ func (t *Task) Start(run func()) {
 	t.run = run
 	t.loop.mu.Unlock()
 	t.Wake()
+}
+
+// StartDetached is Start for a new task whose first run would detach at once. That run takes no worker from the loop.
+// The next counts as heavy, so that a crowd of such tasks cannot hold up the others.
+func (t *Task) StartDetached(run func()) {
+	l := t.loop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t.run, t.role, t.took = run, detached, timeSlice
+	go func() {
+		run()
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.endRun(t)
+	}()
 }
 
 // Wake has the task run soon, or again if it is running. Any goroutine may call it.
