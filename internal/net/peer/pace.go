@@ -21,8 +21,8 @@ const (
 	ByRound
 )
 
-// holds reports whether a message in the long form waits. Reads, leases and changes of view wait for the other kinds, so
-// those are never held back. A commit is among them, since it makes keys clean.
+// holds reports whether a message in the long form waits. Only entries and marks do, since reads, leases and changes
+// of view depend on the other kinds. Reads depend on commits too, which make keys clean.
 func (p Pace) holds(m *chain.Message) bool {
 	return p == ByRound && (m.Kind == chain.Append || m.Kind == chain.Mark) && !m.Opening
 }
@@ -53,11 +53,10 @@ func (m *Mesh) FlushLater() (urgent bool) {
 	return m.urgent.size.Load() > 0
 }
 
-// EndTurn is Flush, and also sends what has waited for the end of the turn.
+// EndTurn sends what has waited for the end of the turn.
 func (m *Mesh) EndTurn() {
-	m.urgent.flush()
 	if m.pace() != ByRound {
-		m.patient.flush()
+		m.FlushAll()
 	}
 }
 
