@@ -3,6 +3,9 @@
 **The decision.** Between a round's exchange and its sync, a star's new entries leave once for each turn, and not after each client's task.
 That and two smaller steps gave about 7% more work for each CPU second at the peak, which is little more than those runs' noise. No rule and no wire form changed.
 
+These runs came before 2361a31f, which reads connections that only write once in a round. That spares the same packets, so the two gains do not add,
+and this one now serves connections that mix reads and writes. Those were not timed.
+
 **Missed.** The aim was to make the node's round the unit of replication. A write is still 23 events, and `chain.Replica` is not split.
 
 ## The problem (measured)
