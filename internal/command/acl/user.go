@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 )
 
@@ -46,12 +47,36 @@ func Limited(name, rules string) (*User, error) {
 	return u, nil
 }
 
+// parsed has users by their text. Rules take half a millisecond to read, and each delivery of a transfer's script brings them.
+var parsed struct {
+	sync.Mutex
+	byText map[string]*User
+}
+
 // Parse reads what String has returned.
 func Parse(text string) (*User, error) {
-	if name, rules, limited := strings.Cut(text, " "); limited {
-		return Limited(name, rules)
+	const kept = 1024
+	name, rules, limited := strings.Cut(text, " ")
+	if !limited {
+		return Unlimited(text), nil
 	}
-	return Unlimited(text), nil
+	parsed.Lock()
+	u := parsed.byText[text]
+	parsed.Unlock()
+	if u != nil {
+		return u, nil
+	}
+	u, err := Limited(name, rules)
+	if err != nil {
+		return nil, err
+	}
+	parsed.Lock()
+	defer parsed.Unlock()
+	if parsed.byText == nil || len(parsed.byText) == kept {
+		parsed.byText = map[string]*User{}
+	}
+	parsed.byText[text] = u
+	return u, nil
 }
 
 func (u *User) String() string { return u.text }
