@@ -116,3 +116,19 @@ Backups needed nothing new. A manifest records the cluster's format, and the las
 ## Independent testing
 
 Sorted sets were tested together with [scripts](scripts.md#independent-testing). That found two costs that nothing counted, in `ZDIFF` and in reading scores, and no wrong answer.
+
+## Logging the change, and not the leaves: not built
+
+The aim was a third of a counter's writes for a board of a million. With five nodes on three cores, in one run, the board took 5,175 `ZINCRBY`s a second: 11% of a counter's 46,611.
+A score that rises by 25 logs 554 bytes in 4.1 Ops. In a profile of the head:
+
+| Share of its CPU | |
+|---|---|
+| 31% | reading rows from the store, of which a third is the search in a large key's pending changes |
+| 22% | writing the large key back |
+| 17% | the tree's own work, mostly unpacking branches |
+| 18% | the dry run, which repeats part of the first and third |
+
+So, reasoned from that, smaller entries would not reach the aim, since the time is in reading and writing back pages, and not in logging them. Nor would a tree that cost nothing.
+It takes an order that each replica keeps in memory and derives from the members' rows. That changes what a read's snapshot, the head's overlay and a restore may assume.
+The same holds for renaming a million members: a key's name is in each of its rows, so that needs many entries, or a number in place of the name.
