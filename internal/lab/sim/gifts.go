@@ -37,7 +37,7 @@ func (m *moves) keepGiving() {
 	if len(m.gifts) == 0 || len(m.gifts) < maxGifts && m.chance(0.4) {
 		pair := m.rand.Perm(len(givers))
 		g := &gift{id: fmt.Sprint("gift", len(m.gifts)), from: givers[pair[0]], to: givers[pair[1]], coins: 1 + m.rand.IntN(30)}
-		g.text = fmt.Sprintf("TRANSFER %[1]s %[3]s NOWAIT 4 HINCRBY %[2]s:marks %[3]s 1 4 GIVE %[1]s:coins %[2]s:coins %[4]d", g.from, g.to, g.id, g.coins)
+		g.text = fmt.Sprintf("TRANSFER %[1]s %[3]s NOWAIT "+m.firstSteps(g.coins), g.from, g.to, g.id, g.coins)
 		if m.hasPayees() {
 			g.payee = givers[pair[2]]
 			g.text += fmt.Sprintf(" 4 GIVE %s:coins %s:coins 1", g.from, g.payee)

@@ -97,15 +97,15 @@ func (t *trader) deal() {
 
 // firstSteps mark the delivery and move the coins. They are a format for the home, the away tag, the ID and the amount.
 // Some seeds do the same with no give, or with a script, whose writes a later step's refusal must undo.
-func (tr *trade) firstSteps() string {
+func (w *world) firstSteps(coins int) string {
 	const (
 		mark   = "4 HINCRBY %[2]s:marks %[3]s 1"
 		spend  = " 3 SPEND %[1]s:coins %[4]d"
 		script = "7 EVAL redis.call('HINCRBY',KEYS[1],ARGV[1],1)redis.call('INCRBY',KEYS[2],ARGV[2]) 2 %[2]s:marks %[2]s:coins %[3]s %[4]d"
 	)
-	if seed := tr.home.result.Seed; seed%3 == 1 && tr.coins%3 == 0 {
+	if seed := w.result.Seed; seed%3 == 1 && coins%3 == 0 {
 		return mark + spend + " 3 INCRBY %[2]s:coins %[4]d"
-	} else if seed%3 == 1 && tr.coins%3 == 1 {
+	} else if seed%3 == 1 && coins%3 == 1 {
 		return script + spend
 	}
 	return mark + " 4 GIVE %[1]s:coins %[2]s:coins %[4]d"
@@ -114,7 +114,7 @@ func (tr *trade) firstSteps() string {
 func (t *trader) newTrade() *trade {
 	others := slices.DeleteFunc(slices.Clone(t.market.traders), func(other *trader) bool { return other == t })
 	tr := &trade{home: t, away: oneOf(t.world, others...), id: t.newID(), coins: 1 + t.rand.IntN(40)}
-	text := fmt.Sprintf("TRANSFER %[1]s %[3]s NOWAIT "+tr.firstSteps()+" ", t.tag, tr.away.tag, tr.id, tr.coins)
+	text := fmt.Sprintf("TRANSFER %[1]s %[3]s NOWAIT "+t.firstSteps(tr.coins)+" ", t.tag, tr.away.tag, tr.id, tr.coins)
 	text += oneOf(t.world, "", "4 SGIVE "+t.tag+":skins "+tr.away.tag+":skins red", "4 SGIVE "+tr.away.tag+":skins "+t.tag+":skins red",
 		"5 REQUIRE LE 150 GET "+tr.away.tag+":coins")
 	if t.hasPayees() && t.chance(0.6) {
