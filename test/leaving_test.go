@@ -20,8 +20,9 @@ import (
 )
 
 // go-redis does not send a write again after INDOUBT, and `picket bench` counts every request that fails.
+// So each change of view has to end within W7's 1.3 s, beside the load and the copies, and that takes cores to spare.
 //
-//ci:long
+//ci:cores 6
 func TestALeavingNodeSendsItsClientsElsewhere(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 6})
@@ -73,7 +74,7 @@ func startBench(t testing.TB, c *cluster.Cluster, rate string) (finish func() wo
 	timeline, err := bench.StderrPipe()
 	must(t, err)
 	must(t, bench.Start())
-	bufio.NewReader(timeline).ReadString('\n')
+	awaitTraffic(bufio.NewReader(timeline))
 	go io.Copy(io.Discard, timeline)
 	return func() (result workload.Result) {
 		must(t, bench.Process.Signal(os.Interrupt))
