@@ -80,6 +80,9 @@ func (s *Schedule) OnBeat() bool { return s.reads.on }
 // InRounds reports whether entries and syncs wait for their round.
 func (s *Schedule) InRounds() bool { return s.inRounds }
 
+// HoldsWrites reports whether clients' writes are best left unread until the turn before the next exchange.
+func (s *Schedule) HoldsWrites() bool { return s.inRounds && s.stage != inTurn }
+
 // Beat reports whether a beat has come, and whether the log's sync begins with it.
 func (s *Schedule) Beat(now time.Duration) (beat, sync bool) {
 	s.follow(now)
