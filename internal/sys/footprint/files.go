@@ -11,7 +11,8 @@ import (
 // log has to stop, so whatever can grow without bound has a share, and the rest is left over.
 type Files struct {
 	Clients int
-	Tables  int
+	// The store has a quarter. These three take thirteen sixteenths of that, and the rest is for the files that it is writing.
+	Tables, Directory, Blobs int
 	// Strangers are connections to the admin port, or to the peer port before they have greeted. Each port has so many.
 	Strangers int
 }
@@ -39,7 +40,8 @@ func shareFiles(files, clients int) Files {
 		clients = min(files/2, usualClients)
 	}
 	files = min(files, 2*(files-clients)) // If the clients have over half, the other shares shrink to fit.
-	return Files{Clients: clients, Tables: min(files/8, 8192), Strangers: min(files/16, 4096)}
+	return Files{Clients: clients, Strangers: min(files/16, 4096),
+		Tables: min(files/32*3, 8192), Directory: min(files/64*3, 4096), Blobs: files / 16}
 }
 
 func fileLimit() int {
