@@ -9,13 +9,14 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 )
 
-// Types reads the flags that are tagged type:"name", "host", "hostpattern", "addr", "peers" or "path", all other text, and all whole numbers.
+// Types reads the flags that are tagged type:"name", "host", "hostpattern", "addr", "peers" or "path", all other text, times, and all whole numbers.
 // Spaces around a tagged value, or around the items of a list, are dropped.
 func Types() []kong.Option {
 	options := []kong.Option{
@@ -26,6 +27,7 @@ func Types() []kong.Option {
 		kong.NamedMapper("peers", kong.MapperFunc(readPeers)),
 		kong.NamedMapper("path", kong.MapperFunc(readPath)),
 		kong.KindMapper(reflect.String, kong.MapperFunc(readText)),
+		kong.TypeMapper(reflect.TypeFor[time.Time](), kong.MapperFunc(readTime)),
 	}
 	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
 		options = append(options, kong.KindMapper(kind, kong.MapperFunc(readDecimal)))
@@ -40,6 +42,19 @@ func pop(ctx *kong.DecodeContext, what string) (string, error) {
 		return "", err
 	}
 	return token.String(), nil
+}
+
+func readTime(ctx *kong.DecodeContext, target reflect.Value) error {
+	text, err := pop(ctx, "time")
+	if err != nil {
+		return err
+	}
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return fmt.Errorf("%q is no RFC 3339 time; give a date, a time and a zone, such as 2027-01-05T14:00:00Z", text)
+	}
+	target.Set(reflect.ValueOf(at))
+	return nil
 }
 
 func readText(ctx *kong.DecodeContext, target reflect.Value) error {

@@ -206,6 +206,9 @@ func TestTheBooksLeaveOutErasedPlayersAndRefuseWhatTheyLack(t *testing.T) {
 	until := a.await(1)
 	erase("{goes}")
 	a.await(1)
+	earlier, _ := filepath.Glob(filepath.Join(dir, "changes/*/*"))
+	s.commit(client.NewTxn().Set("{stays}coins", "4"))
+	a.await(1)
 	a.stop()
 	s.KillAll()
 
@@ -241,6 +244,7 @@ func TestTheBooksLeaveOutErasedPlayersAndRefuseWhatTheyLack(t *testing.T) {
 		"leave one out":              read("feed", "--since", rfc3339(since), "--cursors", cursors),
 		"none of this archive's":     read("feed", "--cursors", foreign),
 		"--cursors: cannot write in": read("export", "--cursors", filepath.Join(cursors, "below")),
+		"is no RFC 3339 time":        read("feed", "--since", "2027-01-05"),
 		"give --identity":            {"feed", dir},
 		"are for an archive":         {"feed", "--since", rfc3339(since)},
 	} {
@@ -250,13 +254,17 @@ func TestTheBooksLeaveOutErasedPlayersAndRefuseWhatTheyLack(t *testing.T) {
 		}
 	}
 
-	// A period needs no snapshot.
-	spoilt, _ := filepath.Glob(filepath.Join(dir, "chain-*"))
-	for _, name := range spoilt {
-		must(t, os.Remove(name))
+	// A period needs no snapshot, and no later file without an erasure.
+	snapshots, _ := filepath.Glob(filepath.Join(dir, "chain-*"))
+	changes, _ := filepath.Glob(filepath.Join(dir, "changes/*/*"))
+	for _, name := range slices.Concat(snapshots, changes) {
+		if !slices.Contains(earlier, name) {
+			must(t, os.Remove(name))
+		}
 	}
-	if again := printed(t, read("feed", "--since", rfc3339(since), "--until", rfc3339(until))...); again != feed {
-		t.Errorf("without the snapshots, the period is\n%s", again)
+	again, err := exec.CommandContext(ctx, clustertest.Binary(t), read("feed", "--since", rfc3339(since), "--until", rfc3339(until))...).CombinedOutput()
+	if err != nil || !strings.Contains(string(again), feed) || strings.Contains(string(again), "could be read") {
+		t.Errorf("without the other files, the period is %v\n%s", err, again)
 	}
 	must(t, os.RemoveAll(filepath.Join(dir, "changes")))
 	_, err = offline(t, read("feed", "--since", rfc3339(since), "--until", rfc3339(until))...)

@@ -251,6 +251,8 @@ func TestAnArchiveThatHasMissedAMergeGoesOnFromANewSnapshot(t *testing.T) {
 	a.await(2)
 	a.stop()
 	s.KillAll()
+	_, err = offline(t, "feed", dir)
+	expectError(t, err, "does not cover that period")
 
 	fresh := start(t, cluster.Config{})
 	options := fresh.options()

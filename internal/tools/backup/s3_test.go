@@ -113,6 +113,9 @@ func TestBackupToS3(t *testing.T) {
 		}
 		return err
 	}))
+	if feed := printed(t, "feed", location, "--identity", identities["right"], "--match", "*later"); strings.Count(feed, "\n") != 1 {
+		t.Errorf("the archive's feed has %q", feed)
+	}
 	fresh := start(t, cluster.Config{})
 	for saying, flags := range map[string][]string{"give --identity": nil, "cannot be decrypted": {"--identity", identities["wrong"]}} {
 		if out, err := fresh.picket(append([]string{"restore", location}, flags...)...); err == nil || !strings.Contains(out, saying) {
