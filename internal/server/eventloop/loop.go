@@ -241,6 +241,7 @@ func (l *Loop) poll(w *worker) bool {
 		return !l.ready.empty()
 	}
 	beat, sync := l.keepTime()
+	hold := l.holdsWrites()
 	if p := l.poller; p != nil {
 		patientToo := l.onBeat && (beat || l.coalescer.more)
 		l.mu.Unlock()
@@ -248,11 +249,17 @@ func (l *Loop) poll(w *worker) bool {
 		l.relock()
 	}
 	l.coalescer.polledAt = l.now
+	hold = hold && l.holdsWrites() // Another worker may have begun or ended the round's turn meanwhile.
 	for _, t := range w.events.tasks {
 		if !l.onBeat || !t.waitsForBeat {
 			l.coalescer.noteInput(l.now, &t.inputAt)
 		}
-		l.schedule(t)
+		if !hold || !l.putOff(t) {
+			l.schedule(t)
+		}
+	}
+	if !hold {
+		l.releaseWriters()
 	}
 	if sync { // after the links, whose entries it is to have
 		l.schedule(l.beginSync)
@@ -349,6 +356,7 @@ func (l *Loop) run(t *Task) role {
 		l.crew.noteWork(l.now, l.now-t.started)
 	}
 	l.pace.NoteRequests(t.requests)
+	t.writing.endRun(t.requests)
 	t.requests, t.waitsForBeat = 0, t.patient
 	l.running = slices.DeleteFunc(l.running, func(other *Task) bool { return other == t })
 	l.endRun(t)

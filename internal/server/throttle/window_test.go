@@ -51,11 +51,12 @@ func (n *node) run(length time.Duration, each int) time.Duration {
 func (n *node) serve(c *client) {
 	for len(c.underWay) > 0 && c.underWay[0].ends <= n.now {
 		w := c.underWay[0]
-		c.End(Write{Bytes: writeBytes, Took: n.now - w.began}, n.now)
+		c.End(Write{Cost: Cost{Bytes: writeBytes}, Took: n.now - w.began}, n.now)
 		c.underWay, n.slowest = c.underWay[1:], max(n.slowest, n.now-w.sent)
 	}
+	c.Retry()
 	for len(c.unread) > 0 {
-		if ok, _ := c.Begin(writeBytes, len(c.underWay) == 0, n.now); !ok {
+		if ok, _ := c.Begin(Cost{Bytes: writeBytes}, len(c.underWay) == 0, n.now); !ok {
 			return
 		}
 		c.unread, c.underWay = c.unread[1:], append(c.underWay, timedWrite{c.unread[0], n.now, n.commitAt(writeBytes)})
@@ -105,5 +106,20 @@ func TestAFloodGetsNoRoomForItsSlowCommits(t *testing.T) {
 	}
 	if size := n.window.Size(); size > WriteWindow {
 		t.Errorf("with purchases late behind a flood, the window is %d", size)
+	}
+}
+
+func TestLatePurchasesInAPipelineKeepSavesToTheUsualWindow(t *testing.T) {
+	n := newNode()
+	n.commitAt = func(int) time.Duration { return n.now + 2*lateAfter }
+	saver := n.window.NewWriter(func() {})
+	for range 100 {
+		for ok := true; ok; {
+			ok, _ = saver.Begin(Cost{Bytes: 100_000}, false, n.now)
+		}
+		n.run(lateAfter, 1)
+	}
+	if size := n.window.Size(); size > 2*WriteWindow {
+		t.Errorf("the window has grown to %d", size)
 	}
 }
