@@ -1,6 +1,6 @@
 # Fair shares, in place of refusals
 
-**Decision: load is never a reason to refuse. Each connection gets a share of a node's time, memory and disks, and one that has used up a share is not read for a while.**
+**Decision: load is no reason to refuse, unless the client has [set a deadline](#purchases-before-saves-and-deadlines). Each connection gets a share of a node's time, memory and disks, and one that has used up a share is not read for a while.**
 [The architecture](../docs/architecture.md#fair-shares) says how, and the rules are [below](#the-rules-in-full). It came in `d5f9240`.
 [A later entry](impatient-clients.md) makes the window adapt, and deals with clients that give up.
 

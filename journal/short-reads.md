@@ -95,6 +95,16 @@ Timed again as times the reads for each CPU second, the median of nine pairs on 
 | A read that gets `WRONGTYPE` | **0.67** | | It is run twice |
 | `GET` of 10 KB from the disk, 400 at a time | **0.41** | | The loop [no longer starts the fetch](never-lengthen-a-stall.md), so each read puts a disk reader to sleep. Without `cachestat` it is 1.25 |
 
+Three of those now stay in the batch. `STRLEN` still reads its value. `MGET` and `EXISTS` of several keys run on the batch's own `Request`, over a `Peek`.
+
+| µs of a node's CPU for each, 400 at a time on shared cores (measured, in turn) | `e1856781` | `a4e8176f` | Now |
+|---|---|---|---|
+| `STRLEN` of 10 KB | 2.86, 2.48, 2.91 | 3.82, 5.20, 4.51 | 2.21, 2.15, 2.31 |
+| A read that gets `WRONGTYPE` | 1.14, 1.33, 1.20 | 1.64, 2.23, 2.43 | 0.68, 0.77, 0.67 |
+| `MGET` of two keys | 1.51, 1.57, 1.65 | 2.16, 2.18, 2.23 | **1.72, 1.97, 1.67** |
+
+So `MGET` is still about a tenth slower than it was. The `Peek`'s copies are a quarter of it, the look for overdue keys a seventh, and parsing its first key twice about a tenth.
+
 ## What stands in the way
 
 A profile of reads alone is flat: these are shares of the node's CPU.

@@ -80,6 +80,32 @@ Two more pairs gave 4,880 and **6,600**, and then, with both under a profiler, 8
 - **A transfer is still three entries and a goroutine,** at about five times a purchase.
 - **The collector** was 2% of all CPU in `bench/writes`, and allocation 4%. Each member still allocates each entry, which the feed keeps until its block is written.
 
+## A round's writes, together
+
+**Decision: a shared connection that brings only writes is read once in a round** (`eventloop/writers.go`).
+
+A purchase takes about 5 µs to parse and run when warm, and about 37 at the peak. The hand-over was meant to share that among a connection's writes, but it had none to share it with:
+at the peak a beat brings each connection less than one (calculated). So every write paid for its own system call, and for fetching the code and the node's state again.
+Yet most entries then only waited for the round's exchange.
+
+The peak with 150,000 players, for 10 s, on 32 cores that ran nothing else. The three designs took turns, in this order. Every ledger was correct, and no request failed. d2552937 has all three.
+
+| Such a connection is read (measured) | Thousand operations for each CPU second | Read p99, ms | Write median | Write p99 |
+|---|---|---|---|---|
+| On every beat, as before | 95.6, 99.3, 112.2 | 4.4, 4.7, 4.4 | 10.1, 10.5, 10.0 | 22, 82, 55 |
+| On the three beats from the exchange to the sync | 99.6, 108.7, 120.1 | 4.9, 4.6, 4.6 | 10.7, 10.4, 10.1 | 24, 23, 30 |
+| **On the exchange's beat,** and whenever a reply wakes it | 109.5, 113.0, 126.6 | **4.8, 4.9,** 4.3 | **11.0, 11.1,** 10.1 | 24, 55, 17 |
+
+That is 13 to 15% within each turn. But the machine grew quicker as it went, and the chosen design always came last: against the mean of the runs of the first row on either side, it gained 12 and 7%.
+It costs writes about 0.7 ms, and the reads' p99 up to 0.4. The writes' p99 followed the disk, whose bare syncs took up to 44 ms.
+
+After those runs, a connection with over 16 writes in a batch was left out, since its writes share enough already, and would hold up reads (reasoned). It now takes 256 writes in a row to count, where it took 32.
+Four shared cores could show neither the gain nor a loss: a closed loop of writes alone ran at 22,500 and 23,600 a second before, and 22,700 and 26,900 after.
+**Not measured:** a caller who waits for each reply, on such a connection of a busy node, may now miss a round with each write.
+
+**One lock, clock reading and look at the duties for a batch was not built.** A round brings a head 25 writes on 80 chains, so hardly two share a lock or duties. The clock's system call is about half a percent of a node.
+The profile of the rest is flat: of the nodes' CPU, parsing is 2.9%, the lane 2.7, running 4.6, the duties 1.3, and the reply 1.3.
+
 ## What a second reader found
 
 - **[Scripts wrote to wrong keys](bugs/scripts_took_the_last_scripts_tag.md),** since the remembered tag pointed into a buffer that is used again. That is mended.

@@ -24,5 +24,6 @@ Scripts: `strain_patches_of_saves_fail_writes`. **Fixed,** at the second attempt
 - **The fix.** The size is looked up before the write runs, in the memory of its client's own node (`Request.Rewrites`), so no run is thrown away.
   A stuck window lets such writes pass only until 8 MiB of what they did not send are under way. Whole saves pass as before.
   In two runs none of 1,086 and 1,181 patches failed, against 204 of 834, and the bystander's longest write took 0.03 s, against 2.1.
+  With 700 clients at each of three nodes, which [the first fix failed](plumb_forwarded_patches_fail.md), none of 2,100 patches of 300 saves failed, against 2,044 (one run each).
 - **What is left.** A script's patches are not charged. Nor is a patch of a value that the node has not in memory, or of a chain that it is not in, beyond its offset.
 - **Test.** `TestAPatchIsChargedForItsWholeValue`.
