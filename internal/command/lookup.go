@@ -131,8 +131,8 @@ func (l *Lookup) appendApart(out []byte, key Stored, size, skip, most int) (_ []
 	case size+framing > most || f != asText && f != asLength:
 		return out, false
 	case f == asLength: // It is read all the same, so that damage shows as it does to a Request.
-		l.field = slices.Grow(l.field[:0], size)
-		key.CopyLater(l.field[:size], 0)
+		l.field = slices.Grow(l.field, size) // The copy goes behind the field, which a second Answer needs.
+		key.CopyLater(l.field[len(l.field):][:size], 0)
 		return AppendInt(out, int64(size-skip)), true
 	}
 	out = slices.Grow(appendNumber(out, '$', int64(size-skip)), size+len("\r\n"))

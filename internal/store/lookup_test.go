@@ -159,6 +159,12 @@ func TestALookupAnswersAsARequestDoesOrDeclines(t *testing.T) {
 				if !bytes.Equal(got, want) || len(got) > len("+OK\r\n")+most {
 					t.Fatalf("%.200q at %d gave %.200q (%d bytes), and a request %.200q", words, clock, got, len(got), want)
 				}
+				if isRow && g.Open() { // A batch answers it again, with no new Parse, if a read before it was not confirmed.
+					again, ok := lookup.Answer(words, &g, clock, protocol, most, []byte("+OK\r\n"))
+					if g.Close() && ok && !bytes.Equal(again, want) {
+						t.Fatalf("%.200q gave %.200q the second time, and a request %.200q", words, again, want)
+					}
+				}
 				answered[lookup.Name()]++
 				if first, _ := model.FirstByte(lookup.Keys()[0], nil); first >= 0x80 {
 					timed++
