@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 	"github.com/tallow-arcade/picket/internal/sys/footprint"
+	"github.com/tallow-arcade/picket/internal/sys/leaseclock"
 	"github.com/tallow-arcade/picket/internal/sys/prefetch"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
@@ -89,7 +90,7 @@ func (r *replica) tick(at chain.Time) (next chain.Time) {
 		logic.PrefetchPromises()
 		next = logic.Tick(at)
 	}
-	r.node.tickBegan.Store(int64(now()))
+	r.node.tickBegan.Store(int64(leaseclock.NoEarlierThanNow()))
 	ticked := r.tryStep(tick)
 	r.node.tickBegan.Store(0)
 	if ticked {
