@@ -7,7 +7,7 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 build:
 	go build -trimpath -o bin/ ./cmd/...
 
-# An archive for each platform, in dist/. See "Install" in docs/deploy.md.
+# An archive for each platform, in dist/. See "Install" in docs/run/deploy.md.
 release:
 	.ci/release
 

@@ -371,7 +371,7 @@ func (ls *links) dial(id linkID, l *link) {
 	}
 }
 
-// greet makes a new connection ready for requests, if its node is of the client's cluster (I7 of docs/protocol.md).
+// greet makes a new connection ready for requests, if its node is of the client's cluster (I7 of docs/design/protocol.md).
 func (ls *links) greet(id linkID, conn rueidis.Client) error {
 	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 	defer cancel()

@@ -50,7 +50,7 @@ tests:
         eval_time: 1m15s
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "No manager leads a majority, so no failed replica is replaced.", runbook: "docs/runbook.md#picketnomanagermajority"}
+            exp_annotations: {summary: "No manager leads a majority, so no failed replica is replaced.", runbook: "docs/run/runbook.md#picketnomanagermajority"}
 
   - name: every manager dies
     interval: 1m
@@ -62,7 +62,7 @@ tests:
         eval_time: 1m15s
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "No manager leads a majority, so no failed replica is replaced.", runbook: "docs/runbook.md#picketnomanagermajority"}
+            exp_annotations: {summary: "No manager leads a majority, so no failed replica is replaced.", runbook: "docs/run/runbook.md#picketnomanagermajority"}
 
   - name: the managers have forgotten a view
     interval: 1m
@@ -74,7 +74,7 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "A node knows views or writes that the cluster has forgotten, so chains take no writes.", runbook: "docs/runbook.md#picketviewsforgotten"}
+            exp_annotations: {summary: "A node knows views or writes that the cluster has forgotten, so chains take no writes.", runbook: "docs/run/runbook.md#picketviewsforgotten"}
 
   - name: a manager is down
     interval: 1m
@@ -86,7 +86,7 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "A manager is down or cannot vote, so the majority has less to spare.", runbook: "docs/runbook.md#picketmanagerdown"}
+            exp_annotations: {summary: "A manager is down or cannot vote, so the majority has less to spare.", runbook: "docs/run/runbook.md#picketmanagerdown"}
 
   - name: a manager runs but cannot vote
     interval: 1m
@@ -98,7 +98,7 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: m2}
-            exp_annotations: {summary: "A manager is down or cannot vote, so the majority has less to spare.", runbook: "docs/runbook.md#picketmanagerdown"}
+            exp_annotations: {summary: "A manager is down or cannot vote, so the majority has less to spare.", runbook: "docs/run/runbook.md#picketmanagerdown"}
 
   - name: first two witnesses of five are down, and then three
     interval: 1m
@@ -111,7 +111,7 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: m1}
-            exp_annotations: {summary: "m1 reaches no majority of its witnesses, so it needs every other manager.", runbook: "docs/runbook.md#picketwitnessesdown"}
+            exp_annotations: {summary: "m1 reaches no majority of its witnesses, so it needs every other manager.", runbook: "docs/run/runbook.md#picketwitnessesdown"}
 
   - name: a failover is stuck
     interval: 1m
@@ -123,7 +123,7 @@ tests:
         eval_time: 30s
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "30 chains take no writes.", runbook: "docs/runbook.md#picketchainsunwritable"}
+            exp_annotations: {summary: "30 chains take no writes.", runbook: "docs/run/runbook.md#picketchainsunwritable"}
 
   - name: a chain falls to three members, and then to two
     interval: 1m
@@ -136,7 +136,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "A chain has lost most of its members, and has 2 left.", runbook: "docs/runbook.md#picketchainatrisk"}
+            exp_annotations: {summary: "A chain has lost most of its members, and has 2 left.", runbook: "docs/run/runbook.md#picketchainatrisk"}
 
   - name: chains stay short through a change of leader
     interval: 1m
@@ -149,7 +149,7 @@ tests:
         eval_time: 30m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "80 chains still lack a member.", runbook: "docs/runbook.md#picketchainsshort"}
+            exp_annotations: {summary: "80 chains still lack a member.", runbook: "docs/run/runbook.md#picketchainsshort"}
 
   - name: a node keeps leaving and joining
     interval: 1m
@@ -162,7 +162,7 @@ tests:
         eval_time: 35m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "Members keep leaving and joining chains.", runbook: "docs/runbook.md#picketviewschurning"}
+            exp_annotations: {summary: "Members keep leaving and joining chains.", runbook: "docs/run/runbook.md#picketviewschurning"}
 
   - name: a node stays down through a change of leader
     interval: 1m
@@ -175,7 +175,7 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "2 nodes do not report to the managers.", runbook: "docs/runbook.md#picketnodedown"}
+            exp_annotations: {summary: "2 nodes do not report to the managers.", runbook: "docs/run/runbook.md#picketnodedown"}
 
   - name: a node cannot be scraped
     interval: 1m
@@ -187,7 +187,7 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: {severity: ticket, job: picket, instance: n1}
-            exp_annotations: {summary: "n1 gives no metrics, so its own alerts cannot fire.", runbook: "docs/runbook.md#picketnotscraped"}
+            exp_annotations: {summary: "n1 gives no metrics, so its own alerts cannot fire.", runbook: "docs/run/runbook.md#picketnotscraped"}
 
   - name: a node is cut off
     interval: 1m
@@ -199,7 +199,7 @@ tests:
         eval_time: 30s
         exp_alerts:
           - exp_labels: {severity: page, instance: n1}
-            exp_annotations: {summary: "400 replicas on n1 refuse reads.", runbook: "docs/runbook.md#picketleasesexpired"}
+            exp_annotations: {summary: "400 replicas on n1 refuse reads.", runbook: "docs/run/runbook.md#picketleasesexpired"}
 
   - name: a disk fills
     interval: 1m
@@ -212,7 +212,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: n1}
-            exp_annotations: {summary: "n1 has 15% of its disk left.", runbook: "docs/runbook.md#picketdiskfilling"}
+            exp_annotations: {summary: "n1 has 15% of its disk left.", runbook: "docs/run/runbook.md#picketdiskfilling"}
 
   - name: a disk is down to its reserve
     interval: 1m
@@ -226,7 +226,7 @@ tests:
           - exp_labels: {severity: page, instance: n1}
             exp_annotations:
               summary: n1 is down to its reserve of disk, so its chains refuse writes that add data.
-              runbook: docs/runbook.md#picketdisknearlyfull
+              runbook: docs/run/runbook.md#picketdisknearlyfull
 
   - name: the clocks jump together at one node, another is alone, and a third is outvoted
     interval: 1m
@@ -242,15 +242,15 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {severity: page, instance: n1}
-            exp_annotations: {summary: "n1 is in doubt of the time of day, so rentals outlast their deadlines.", runbook: "docs/runbook.md#pickettimeindoubt"}
+            exp_annotations: {summary: "n1 is in doubt of the time of day, so rentals outlast their deadlines.", runbook: "docs/run/runbook.md#pickettimeindoubt"}
           - exp_labels: {severity: page, instance: n2}
-            exp_annotations: {summary: "n2 is in doubt of the time of day, so rentals outlast their deadlines.", runbook: "docs/runbook.md#pickettimeindoubt"}
+            exp_annotations: {summary: "n2 is in doubt of the time of day, so rentals outlast their deadlines.", runbook: "docs/run/runbook.md#pickettimeindoubt"}
       - {alertname: PicketClockWrong, eval_time: 5m}
       - alertname: PicketClockWrong
         eval_time: 6m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: n3}
-            exp_annotations: {summary: "n3 has a clock that is 40 s from the cluster's time.", runbook: "docs/runbook.md#picketclockwrong"}
+            exp_annotations: {summary: "n3 has a clock that is 40 s from the cluster's time.", runbook: "docs/run/runbook.md#picketclockwrong"}
 
   - name: a disk is slow for a second minute in ten
     interval: 1m
@@ -262,7 +262,7 @@ tests:
         eval_time: 12m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: n1}
-            exp_annotations: {summary: "n1 syncs so slowly that it holds up its chains.", runbook: "docs/runbook.md#picketdiskslow"}
+            exp_annotations: {summary: "n1 syncs so slowly that it holds up its chains.", runbook: "docs/run/runbook.md#picketdiskslow"}
 
   - name: a node is late for a second minute in ten
     interval: 1m
@@ -274,7 +274,7 @@ tests:
         eval_time: 12m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: n1, cause: slow disk}
-            exp_annotations: {summary: "n1 is late beside its peers, and steps aside from its chains: slow disk.", runbook: "docs/runbook.md#picketnodelate"}
+            exp_annotations: {summary: "n1 is late beside its peers, and steps aside from its chains: slow disk.", runbook: "docs/run/runbook.md#picketnodelate"}
 
   - name: a certificate has less than 30 days left
     interval: 1m
@@ -286,7 +286,7 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: n1}
-            exp_annotations: {summary: "The certificate of n1 expires in 29d 0h 0m 0s.", runbook: "docs/runbook.md#picketcertificateexpiring"}
+            exp_annotations: {summary: "The certificate of n1 expires in 29d 0h 0m 0s.", runbook: "docs/run/runbook.md#picketcertificateexpiring"}
 
   - name: requests are told to retry
     interval: 1m
@@ -300,7 +300,7 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "2% of requests are told to retry.", runbook: "docs/runbook.md#picketrequestsfailing"}
+            exp_annotations: {summary: "2% of requests are told to retry.", runbook: "docs/run/runbook.md#picketrequestsfailing"}
 
   - name: reads are slow
     interval: 1m
@@ -314,7 +314,7 @@ tests:
         eval_time: 16m
         exp_alerts:
           - exp_labels: {severity: ticket, kind: read}
-            exp_annotations: {summary: "The p99 of a read is 7.5ms.", runbook: "docs/runbook.md#picketrequestsslow"}
+            exp_annotations: {summary: "The p99 of a read is 7.5ms.", runbook: "docs/run/runbook.md#picketrequestsslow"}
 
   - name: writes are slow
     interval: 1m
@@ -328,7 +328,7 @@ tests:
         eval_time: 16m
         exp_alerts:
           - exp_labels: {severity: ticket, kind: write}
-            exp_annotations: {summary: "The p99 of a write is 37.5ms.", runbook: "docs/runbook.md#picketrequestsslow"}
+            exp_annotations: {summary: "The p99 of a write is 37.5ms.", runbook: "docs/run/runbook.md#picketrequestsslow"}
 
   - name: a transfer is held up, and then its refund does not fit
     interval: 1m
@@ -341,13 +341,13 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "A transfer has been under way for 1m 30s.", runbook: "docs/runbook.md#pickettransferstuck"}
+            exp_annotations: {summary: "A transfer has been under way for 1m 30s.", runbook: "docs/run/runbook.md#pickettransferstuck"}
       - {alertname: PicketGoodsUnclaimed, eval_time: 2m}
       - alertname: PicketGoodsUnclaimed
         eval_time: 3m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "A transfer has paid goods into a key beside their own.", runbook: "docs/runbook.md#picketgoodsunclaimed"}
+            exp_annotations: {summary: "A transfer has paid goods into a key beside their own.", runbook: "docs/run/runbook.md#picketgoodsunclaimed"}
 
   - name: a node starts with damage, which takes long to mend
     interval: 1m
@@ -359,14 +359,14 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: n1}
-            exp_annotations: {summary: n1 has found damaged data on its disk., runbook: "docs/runbook.md#picketdamagefound"}
+            exp_annotations: {summary: n1 has found damaged data on its disk., runbook: "docs/run/runbook.md#picketdamagefound"}
       - {alertname: PicketDamageFound, eval_time: 65m}
       - {alertname: PicketDamageUnmended, eval_time: 4m}
       - alertname: PicketDamageUnmended
         eval_time: 6m
         exp_alerts:
           - exp_labels: {severity: page, instance: n1}
-            exp_annotations: {summary: n1 cannot get back what damage has taken from 2 chains., runbook: "docs/runbook.md#picketdamageunmended"}
+            exp_annotations: {summary: n1 cannot get back what damage has taken from 2 chains., runbook: "docs/run/runbook.md#picketdamageunmended"}
 
   - name: scrubs fail in both ways
     interval: 1m
@@ -379,13 +379,13 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: page, instance: n1, reason: differ}
-            exp_annotations: {summary: n1 has found replicas that differ., runbook: "docs/runbook.md#picketreplicasdiffer"}
+            exp_annotations: {summary: n1 has found replicas that differ., runbook: "docs/run/runbook.md#picketreplicasdiffer"}
       - {alertname: PicketScrubUnfinished, eval_time: 59m}
       - alertname: PicketScrubUnfinished
         eval_time: 61m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: n1, reason: unfinished}
-            exp_annotations: {summary: n1 cannot compare the replicas of 2 chains., runbook: "docs/runbook.md#picketscrubunfinished"}
+            exp_annotations: {summary: n1 cannot compare the replicas of 2 chains., runbook: "docs/run/runbook.md#picketscrubunfinished"}
 
   - name: one feed is full, one is new, and one is full but long enough
     interval: 1m
@@ -402,7 +402,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {severity: ticket, instance: n1}
-            exp_annotations: {summary: The feed of n1 reaches back only 2m 0s., runbook: "docs/runbook.md#picketfeedshort"}
+            exp_annotations: {summary: The feed of n1 reaches back only 2m 0s., runbook: "docs/run/runbook.md#picketfeedshort"}
 
   - name: the first backup comes after 80 minutes
     interval: 1m
@@ -415,7 +415,7 @@ tests:
         eval_time: 70m
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: No backup or archive's cut is on record from the last two days., runbook: "docs/runbook.md#picketnobackup"}
+            exp_annotations: {summary: No backup or archive's cut is on record from the last two days., runbook: "docs/run/runbook.md#picketnobackup"}
       - {alertname: PicketNoBackup, eval_time: 85m}
 
   - name: a partial restore leaves blind spots for ten minutes
@@ -427,7 +427,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "2 chains refuse new transfers from some slots, after a partial restore.", runbook: "docs/runbook.md#picketblindspot"}
+            exp_annotations: {summary: "2 chains refuse new transfers from some slots, after a partial restore.", runbook: "docs/run/runbook.md#picketblindspot"}
       - {alertname: PicketBlindSpot, eval_time: 12m}
 
   - name: an archive starts, and stops after its cut of minute 20
@@ -443,4 +443,4 @@ tests:
         eval_time: 31m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: The archive has stored no cut for 11m 0s., runbook: "docs/runbook.md#picketarchivestale"}
+            exp_annotations: {summary: The archive has stored no cut for 11m 0s., runbook: "docs/run/runbook.md#picketarchivestale"}

@@ -1,4 +1,4 @@
-# Scrapes one cluster, and loads its alert rules. See docs/deploy.md.
+# Scrapes one cluster, and loads its alert rules. See docs/run/deploy.md.
 global:
   scrape_interval: 5s # The shortest alerts wait 15 s.
   evaluation_interval: 5s

@@ -21,7 +21,7 @@ lets the one take over must have a process in common. The only question is which
 | Most witnesses stand in | with no manager at all | needs half of the witnesses: with five nodes, it outlives four of the five |
 | **Most witnesses, and one manager too where witnesses are few** | while those live | needs half of the witnesses, or every manager |
 
-The last is rules [L5, L6 and V7](../docs/protocol.md#leases). The witnesses were there already for M3, spread over machines and zones.
+The last is rules [L5, L6 and V7](../docs/design/protocol.md#leases). The witnesses were there already for M3, spread over machines and zones.
 From nine witnesses on, four dead members leave most of them, so the managers are not needed. From six to eight nodes, a finer rule
 could sometimes do without a manager too; it did not seem worth a third case.
 

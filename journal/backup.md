@@ -1,7 +1,7 @@
 # Backups: one instant, any time, one player
 
 A backup is each chain's snapshot, brought forward with the change feed to a *cut*: the ends of all heads' logs at one instant. To find that, heads hold their writes for two round trips.
-An archive adds a cut every 30 s. [docs/backup.md](../docs/backup.md) is for operators, and rules B1 to B5 are in [the protocol](../docs/protocol-features.md#backups).
+An archive adds a cut every 30 s. [docs/run/backup.md](../docs/run/backup.md) is for operators, and rules B1 to B5 are in [the protocol](../docs/design/protocol-features.md#backups).
 
 ## The problem
 
@@ -46,7 +46,7 @@ A transfer that was pending at the cut could also stay so for ever, once its oth
 | One that is known nowhere | Pay nothing, and list it | A refund or a payout could each make goods exist twice |
 | A player over 8 MiB | Seal the chain, as for any restore | Several entries in an open chain show half a player, and overwrite writes that come between. A lock on one tag would tax every request |
 
-Measured, once, on two busy cores: with two of five nodes wiped under chains of two, 43 chains were lost, and the first came back as of 0.4 s before the kill. [docs/backup.md](../docs/backup.md#how-long-it-takes) has the times.
+Measured, once, on two busy cores: with two of five nodes wiped under chains of two, 43 chains were lost, and the first came back as of 0.4 s before the kill. [docs/run/backup.md](../docs/run/backup.md#how-long-it-takes) has the times.
 Planning that trial showed a wrong guess, that chains are lost one at a time. Each restore would have waited half a minute for every other lost chain's feed, and then asked for `--partial`. Such a chain will have only what the archive has, so the archive is now enough.
 
 What no archive can do: the last second was on those disks alone. The command prints where its knowledge ends, and `--erase` lets the back end's own records fill in before a client looks.

@@ -1,6 +1,6 @@
 # When a node batches its work
 
-[The architecture](../docs/architecture.md) says that a busy node batches. This file has the thresholds, and says where each was measured.
+[The architecture](../docs/design/architecture.md) says that a busy node batches. This file has the thresholds, and says where each was measured.
 
 ## Writes
 

@@ -109,7 +109,7 @@ A reviewer who wrote none of them read each test that was changed or deleted aft
 | `TestLinksNothingThatInjectsFaults` allows `wan` | **Looser,** as `picket dev --regions` needs. The relays dial only that command's processes. `TestOnlyDevLinksTheRelays` now keeps them out of nodes and managers |
 | The story of moves raises `seen` after the event | As strict, but for a request that begins in the same instant. `attempt.Done` does the same |
 | `TestALostHalfOfASplitIsRestored`, `TestAChainThatASplitMadeIsRestoredAfterItsLoss` | As strict. The checks of data are the same, and a refusal became a restore that another test does in full |
-| `count.py` reloads its map after each `MOVED` | The same checks. It avoids a fault of redis-py 4, which `docs/growing.md` names |
+| `count.py` reloads its map after each `MOVED` | The same checks. It avoids a fault of redis-py 4, which `docs/run/growing.md` names |
 | The upgraded cluster adds nodes of the new release | The test was wrong: the old one cannot join at format 9 |
 | `TestPowerCutAmidASplitWriteBack` rewrites 1 MiB in each entry | Stricter, since it now asserts that it reaches its case |
 | The tests of logins, of a restart with room for all, and of rounds | Stricter |
@@ -364,7 +364,7 @@ A row that says "mine" or "no second reader" is that reader's own change.
 | known otter, vesper, movein_k14 | Deleted | As strict: TestASecondReset..., TestASourceThatMayEvictIsRefused, TestOnlyAFence... |
 | known weir, sluice | They wait for `following`, and fence at the end; weir lost `--no-eval` | The same limits. `--no-eval` is now a refusal, tested in test/import_rights_test.go. Both still fail, and weir's control holds. Sluice's control failed twice on saturated cores (the last look ran out of time), and holds on quiet ones, as e1856781's does |
 | The importer's tests of proofs, silence and a follower without scripts | Deleted with their subject | Right. Of 15 guards that were broken by hand, the tests missed two, and caught the look through the user's address only by timing out. TestAFenceThatIsLiftedDuringARoundIsNotSafe, TestASplitJustBeforeATagsRestoreEmptiesNoSavedKey and TestAnAddressThatLeadsElsewhereEndsTheRun now catch those |
-| The importer's tests of unseen and nested replicas | Deleted; the fence takes their place | As strict only if the fence goes through the clients' address. docs/import.md now fences other servers only after `safe` |
+| The importer's tests of unseen and nested replicas | Deleted; the fence takes their place | As strict only if the fence goes through the clients' address. docs/run/import.md now fences other servers only after `safe` |
 | The importer tests' `reach` and `follow` | They fence, and agree to a list | As strict: the tests of consent withhold it, and fail without the question or the copy |
 | backup/moves_test.go | Exact totals, and no wallet above the restore's | Was weaker. It again checks each wallet exactly |
 | backup/lines_test.go, command/payees_test.go, test/record/tools.go | They count `PENDING` lines | As strict (the record's was only read) |

@@ -8,7 +8,7 @@ The aim was 625,000 operations a second on at most 14 cores, with p99 under 5 ms
 
 Everything here is **measured** unless it says otherwise, on a 32-core virtual machine, with `perf` and with throw-away
 histograms inside one node. The steps are single runs of 12 to 24 s, and runs of one build differ by about 7% in CPU and
-by much more in p99. So small steps below are not proven one by one. The end result is in `docs/speed.md` as of `b028ebb`.
+by much more in p99. So small steps below are not proven one by one. The end result is in `docs/run/speed.md` as of `b028ebb`.
 
 | Step | Operations per CPU second | Read p99 | Write p99 |
 |---|---|---|---|

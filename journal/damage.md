@@ -1,7 +1,7 @@
 # Damage is mended in place, beneath the protocol
 
 **Decision.** A replica that meets a bad checksum stays in its chain, and fetches just the value, span of keys or log entry that is damaged. Any other replica may supply it,
-member or not, and however damaged itself. The rules are [D1 to D5](../docs/protocol-recovery.md#damage), and [storage.md](../docs/storage.md#damage) has the mechanics.
+member or not, and however damaged itself. The rules are [D1 to D5](../docs/design/protocol-recovery.md#damage), and [storage.md](../docs/design/storage.md#damage) has the mechanics.
 
 ## The problem
 

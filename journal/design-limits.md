@@ -10,7 +10,7 @@ The command exists to say which. If it is wrong, two histories have been acknowl
 **A plain write or an EXEC can apply twice.** A client that sends `INCR` again after a broken connection, and one that means to add two, send the same bytes. Only an ID tells them apart, which is what TXN adds.
 
 **A request ID holds for one hash tag.** An ID is kept by the chain that applies it, in the same entry as its effects. Refusing it on every other chain would need them all to take part in each purchase,
-so that any chain in trouble stopped the rest, against promise 4. A retry has the same keys, and so the same tag. To pay a receipt to only one player, [claim it by a transfer](../docs/commands.md#request-ids).
+so that any chain in trouble stopped the rest, against promise 4. A retry has the same keys, and so the same tag. To pay a receipt to only one player, [claim it by a transfer](../docs/use/commands.md#request-ids).
 
 **An EXEC after a reconnection is unguarded.** On the new connection, MULTI and EXEC look exactly like those of a client that never sent WATCH. Redis is the same.
 

@@ -1,6 +1,6 @@
 # The drills' full claims and their results
 
-[The manual](../docs/drills.md) says how to run the drills, and [drills.md](drills.md) has their design.
+[The manual](../docs/design/drills.md) says how to run the drills, and [drills.md](drills.md) has their design.
 These results come from several builds.
 
 ## Promise, drill and result
@@ -11,7 +11,7 @@ These results come from several builds.
 | 1, 2 | `kill` | One node, two, and one with the leading manager. Other chains give no error | Passes. Writes resume in 1.4 to 2.3 s |
 | 2, 3 | `pause` | Past the lease, with reads waiting; around the lease's end; the leader | Passes |
 | 3 | `partition` | From all, each way alone, between neighbours, from the managers (nobody is removed), and in two | Passes |
-| 1 to 4 | `regions` | Three [regions](../docs/regions.md), 80, 160 and 220 ms apart. The leader's is cut off. Then one is killed, and the managers lose their majority too. It measures writes before and after | Passes |
+| 1 to 4 | `regions` | Three [regions](../docs/run/regions.md), 80, 160 and 220 ms apart. The leader's is cut off. Then one is killed, and the managers lose their majority too. It measures writes before and after | Passes |
 | 1 | `survivor` | Four disks of five destroyed, for each survivor | Passes |
 | 2, 3 | `takeover` | The managers are left with one or two members of a chain, while the rest run on. If those keep most witnesses they read, and nobody takes over. Otherwise they read nothing after the takeover, even once witnesses have restarted (L5, L6, V7) | Passes. Two take over from three in 2.1 to 2.2 s |
 | 1 | `node-disk` | Empty and old disks. Nothing is served while the only good disk is away (C3) | Passes |
@@ -24,15 +24,15 @@ These results come from several builds.
 | | `stutter` | One node of five is frozen for 1.5 s in every 4, for a minute. Nobody else is removed, no chain has over 12 views, the node stays out, and status names it and the reason | Passes. One view a chain |
 | | `lossy` | The same, for a node that loses 15% of its packets | Passes. One view a chain |
 | | `cut-link` | The same, for a link between two nodes of seven that stays cut. One end goes, and spares fill its places within 10 s (an aim) | Passes. Whole again in 4.5 s |
-| 1, 2 | `clock` | One node's time of day jumps a year ahead and back. It restarts, and is then left alone with its chains. No rental goes early, beyond [the bound](../docs/expiry.md#wrong-clocks) | Passes |
+| 1, 2 | `clock` | One node's time of day jumps a year ahead and back. It restarts, and is then left alone with its chains. No rental goes early, beyond [the bound](../docs/use/expiry.md#wrong-clocks) | Passes |
 | | `overload` | Twice the measured capacity, beside ordinary clients. Nobody gets an error, each connection's writes keep their order, memory is bounded, and no view changes. As an aim, no ordinary request takes 1.5 s | Passes on 12 cores. Under 600 MiB a node |
 | | `greedy` | The same, beside each of: saves, writes that miss the cache, a flood of GETs, values of 1 MiB, large hashes, one counter, a set of a million, and clients that stall. Those alone are cut off | Passes. [Old against new](fair-shares.md#measured) |
 | 2, 5 | `hot-key` | 50,000 TXNs a minute on one key and then ten times that, under saturating reads: deep, shallow, and mixed with other keys and commands. As an aim, pipelined reads keep 90% of their rate on loopback, and what is behind a hot read waits no longer than it does. A miss counts if it is beyond the noise of six alternating pairs | Keeps every promise at full size, but [misses that aim](hot-keys.md#one-mechanism-in-the-gate), [by this much](speed-history.md#when-fair-shares-were-new). So it passes only with `--no-aims` |
 | 6 | `sell-out` | A drop of 100 takes 50,000 TRANSFERs a minute while its chain's head is killed, once with the drop as their home and once with the player. It sells exactly 100, and each claimant has what it was told | Passes |
 | 1, 5 | `catch-up` | A copy under load, through the death of its source, its target and the managers | Passes, also at full size: 5 GB in 35 s |
 | 1 | `repair` | Two nodes of nine destroyed. Most of the others share the copying, under limits, and the shortest chains go first | Passes |
-| 1, 2, 5 | `feed` | Each chain's [feed](../docs/feed.md) is followed, and a player on it [erased](../docs/erasing.md) again and again, through a storm, a blackout and the loss of every disk in turn. Each member's feed is then read from its start. It has every request once, in order and as its client was told, and no export or reply shows what was erased | Passes |
-| 1, 2, 4, 5 | `grow` | The cluster [doubles](../docs/growing.md) its nodes and chains and goes back, with no failed request. In between, two managers and a node die amid 32 merges, and nodes are killed amid splits | Passes |
+| 1, 2, 5 | `feed` | Each chain's [feed](../docs/use/feed.md) is followed, and a player on it [erased](../docs/run/erasing.md) again and again, through a storm, a blackout and the loss of every disk in turn. Each member's feed is then read from its start. It has every request once, in order and as its client was told, and no export or reply shows what was erased | Passes |
+| 1, 2, 4, 5 | `grow` | The cluster [doubles](../docs/run/growing.md) its nodes and chains and goes back, with no failed request. In between, two managers and a node die amid 32 merges, and nodes are killed amid splits | Passes |
 | all | `chaos` | Storms of overlapping faults. Writes resume within 10 s of each | Passes: 303 storms in 30 minutes (`--for 30m --seed 9102`, on `412a030`), resumed within 3.7 s |
 
 With its first four outages, and before reads went on through them, `moment` passed seeds 11001 to 11020 on `ee9a0f9` and 12001 to 12020 on `412a030`, two at a time, at load averages of 60 to 290.

@@ -1,7 +1,7 @@
 # Expiry
 
 **Decision.** A deadline is data, and expiry is an ordinary delete that the head logs. Reads never look at a clock. A write that comes before the head has got round to a key
-deletes it first. The time is the head's, held to the median of its members' clocks. [docs/expiry.md](../docs/expiry.md) is for users, and the rules are E1 to E4 in [the protocol](../docs/protocol-features.md#time).
+deletes it first. The time is the head's, held to the median of its members' clocks. [docs/use/expiry.md](../docs/use/expiry.md) is for users, and the rules are E1 to E4 in [the protocol](../docs/design/protocol-features.md#time).
 Each node has since got [one clock](time-of-day.md), in place of a judge in every replica.
 
 ## The problem

@@ -2,7 +2,7 @@
 
 **Problem.** A backup is an exact cut, but only a cluster could read it. And a sum over its wallets is short by the transfers that were under way.
 
-**Decision.** `picket export` prints the keys as they were at the cut, and then the transfers that were under way, as pending. [docs/import.md](../docs/import.md#exporting-a-backup) is its guide. The options are reasoned, and only the chosen ones were built.
+**Decision.** `picket export` prints the keys as they were at the cut, and then the transfers that were under way, as pending. [docs/run/import.md](../docs/run/import.md#exporting-a-backup) is its guide. The options are reasoned, and only the chosen ones were built.
 
 ## Transfers under way
 

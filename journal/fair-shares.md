@@ -1,7 +1,7 @@
 # Fair shares, in place of refusals
 
 **Decision: load is no reason to refuse, unless the client has [set a deadline](#purchases-before-saves-and-deadlines). Each connection gets a share of a node's time, memory and disks, and one that has used up a share is not read for a while.**
-[The architecture](../docs/architecture.md#fair-shares) says how, and the rules are [below](#the-rules-in-full). It came in `d5f9240`.
+[The architecture](../docs/design/architecture.md#fair-shares) says how, and the rules are [below](#the-rules-in-full). It came in `d5f9240`.
 [A later entry](impatient-clients.md) makes the window adapt, and deals with clients that give up.
 
 ## The problem
@@ -152,7 +152,7 @@ Designs that would save hundreds of lines [all cost clients something](large-rep
 
 ## The rules in full
 
-[commands.md](../docs/commands.md#connections) has what a client needs of them.
+[commands.md](../docs/use/commands.md#connections) has what a client needs of them.
 
 1. A client that asks for more than its share of a node's time, memory or disks is read more slowly.
 2. Light and heavy clients share the time equally, and heavy ones take turns.
@@ -167,7 +167,7 @@ Designs that would save hundreds of lines [all cost clients something](large-rep
 
 Open transactions whose clients have stalled are cut off 38 MiB at a time.
 
-Dirty reads wait side by side, for one round trip to their chain's tail. Only behind a run of reads of a [hot key](../docs/protocol.md#reads) do requests start later: when the first of that run has been answered, or after 20 ms.
+Dirty reads wait side by side, for one round trip to their chain's tail. Only behind a run of reads of a [hot key](../docs/design/protocol.md#reads) do requests start later: when the first of that run has been answered, or after 20 ms.
 
 ## Purchases before saves, and deadlines
 

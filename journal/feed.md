@@ -7,7 +7,7 @@ Age has since become [running time](feed-age.md).
 ## The problem
 
 A reader must go on from its cursor with no gap, on any replica, even after all five were replaced. And the main job, which reads no feed, must hardly pay for one.
-`docs/storage.md` had said that "a change feed can read the log, as learners do". That was the first wrong guess.
+`docs/design/storage.md` had said that "a change feed can read the log, as learners do". That was the first wrong guess.
 
 ## Where to keep it
 
@@ -67,4 +67,4 @@ An output file is synced before the cursors are, so a power failure repeats line
 half-written line first, or adds an empty line if it cannot read the file. Behind a pipe, only a line of over 4 KiB can
 be cut short (on Linux), and the reader must drop a last line that has no end.
 
-The 25 MB for each replica that [the manual](../docs/feed.md#retention) asks for are five minutes of the peak.
+The 25 MB for each replica that [the manual](../docs/use/feed.md#retention) asks for are five minutes of the peak.

@@ -34,10 +34,10 @@ so go by the manual for what holds today. Most have a file in [bugs](bugs), and 
 - A node notices a hung disk while it only reads, or one that hangs only in reads, and closes its connections after 30 s of that.
 - The feed does not loop from `OLDEST` at a block that is bad on every member. A new replica does not replay what a purge has removed.
 - Damage is never served: not from a blob file that is cut short or lost, nor after a compaction. A purge beside a sweep keeps every receipt.
-- A bad block [costs only its own keys](../docs/storage.md#damage), for which each table has a `.keys` file.
+- A bad block [costs only its own keys](../docs/design/storage.md#damage), for which each table has a `.keys` file.
   Files that are cut short or removed, and lost marker files, neither stop a node nor set its data aside.
-- The EXPIREs, GETDEL, SPOP, sweeps and catching up no longer [fill a disk](../docs/storage.md#a-full-disk). Those commands get `NOSPACE` once half of the reserve is gone.
-- From format 8, a late `restore --chain` learns how each pending transfer ended, and no late delivery runs again after it. The chain [stays sealed](../docs/backup.md#restore-a-lost-chain) while another is lost, until that is restored too or comes back.
+- The EXPIREs, GETDEL, SPOP, sweeps and catching up no longer [fill a disk](../docs/design/storage.md#a-full-disk). Those commands get `NOSPACE` once half of the reserve is gone.
+- From format 8, a late `restore --chain` learns how each pending transfer ended, and no late delivery runs again after it. The chain [stays sealed](../docs/run/backup.md#restore-a-lost-chain) while another is lost, until that is restored too or comes back.
   The chains that a partial backup lacks stay sealed unless `--empty` names them. `restore --check` finds that an archive's newest recent changes, or its `count/`, are missing.
   `restore --chain` takes a cut that the archive stores as it starts, and fails if the chain opens before its list or its `--erase` is done. A second lost chain lists again those of the first one's transfers that concern it, and settles its pending ones as the first has found them to end. A repeat of a transfer that had waited for another restore gets its outcome, not `IDREUSED`.
 - `picket archive` sends a request again if S3 is silent for 30 s, `restore` after a minute, and `backup` after five.
@@ -57,8 +57,8 @@ so go by the manual for what holds today. Most have a file in [bugs](bugs), and 
 - The feed has the right deadlines after a restore, does not loop from `OLDEST`, and outlasts one wrong clock, even a sole survivor's, or a step back of them all. `picket purge` waits for copies that are coming in.
   A restore that an earlier release's command left unfinished must be finished with that command.
   While two releases run side by side, they may show the changes within one entry of the feed in different orders.
-- No node destroys the last copy of an acknowledged write ([rule C7](../docs/protocol-recovery.md#repair)). Nodes that start on older disks keep them. A disk that returns with more than its chain has halts that chain,
-  or has its last entries [set aside](../docs/runbook.md#deal-with-writes-that-were-set-aside), which status reports as a problem.
+- No node destroys the last copy of an acknowledged write ([rule C7](../docs/design/protocol-recovery.md#repair)). Nodes that start on older disks keep them. A disk that returns with more than its chain has halts that chain,
+  or has its last entries [set aside](../docs/run/runbook.md#deal-with-writes-that-were-set-aside), which status reports as a problem.
 - A member or a spare whose disk hangs is replaced, also in a chain of three. A repair prefers a node with room. A drain that would make replicas share a machine is refused, and so is `restore --chain` beside an older copy.
 - A halted chain refuses reads too, and so does every chain during the managers' alarm.
 - `picket manager rebuild` asks for `--accept-loss` for a chain that takes no writes and was down or short of members, even if former members have copies.
@@ -91,8 +91,8 @@ so go by the manual for what holds today. Most have a file in [bugs](bugs), and 
 - A transfer that is damaged on every replica no longer holds up its chain's others.
 - A `MULTI` that undoes or reads the same data again and again is refused, where it could hold up its chain's writes for half a minute or more.
 - `OUTCOME` no longer takes the refusal of a TXN with no hash tag for a transfer's.
-- If most clocks jump ahead together, [expiry waits](../docs/expiry.md#wrong-clocks) for up to an hour.
-- Every port, command and folder checks [whose it is](../docs/protocol-managers.md#identity). A reused address, a manager without `--peers` or a copied disk could mix two clusters, or give one two leaders.
+- If most clocks jump ahead together, [expiry waits](../docs/use/expiry.md#wrong-clocks) for up to an hour.
+- Every port, command and folder checks [whose it is](../docs/design/protocol-managers.md#identity). A reused address, a manager without `--peers` or a copied disk could mix two clusters, or give one two leaders.
   Admin commands now refuse a `--managers` list that leads to two clusters, and a node refuses data that may be another cluster's.
 - The Go client stays with the cluster that it dialled, so dial again after a restore into a new one. Its calls heed short deadlines and leave a silent head, and an unknown error no longer ends a doubt.
   A call that is in doubt matches no error that says it applied nothing.
@@ -129,22 +129,22 @@ so go by the manual for what holds today. Most have a file in [bugs](bugs), and 
 
 ### Added
 
-- Keys and hash fields [expire](../docs/expiry.md).
-- [MULTI, EXEC and WATCH](../docs/multi.md), streams, and the rest of Redis's [commands](../docs/commands.md) for strings, hashes, sets and keys.
-- [TRANSFER](../docs/transfers.md), for trades, gifts and drops across slots.
-- A [change feed](../docs/feed.md), and listing, exporting and [erasing](../docs/erasing.md) one player.
-- [`picket import`](../docs/import.md) copies a running Redis or Redis Cluster.
-- A [backup](../docs/backup.md) is one instant across all chains. It goes to a folder or S3, compressed, and encrypted if asked.
+- Keys and hash fields [expire](../docs/use/expiry.md).
+- [MULTI, EXEC and WATCH](../docs/use/multi.md), streams, and the rest of Redis's [commands](../docs/use/commands.md) for strings, hashes, sets and keys.
+- [TRANSFER](../docs/use/transfers.md), for trades, gifts and drops across slots.
+- A [change feed](../docs/use/feed.md), and listing, exporting and [erasing](../docs/run/erasing.md) one player.
+- [`picket import`](../docs/run/import.md) copies a running Redis or Redis Cluster.
+- A [backup](../docs/run/backup.md) is one instant across all chains. It goes to a folder or S3, compressed, and encrypted if asked.
 - `picket archive` keeps every change, for `picket restore --to TIME`. One player of any size, or one lost chain as of about a second before its loss, can be restored into a running cluster.
-- [Upgrades roll](../docs/deploy.md#a-new-release), and can be rolled back until `picket upgrade`.
+- [Upgrades roll](../docs/run/deploy.md#a-new-release), and can be rolled back until `picket upgrade`.
 - `picket settings` changes every setting but the number of chains after `init` (`replicas` and `min-replicas` from format 6 on), and `picket node forget` forgets a node that is gone.
 - A scrub compares the replicas on a schedule, and damage is mended in place from other replicas.
-- SIGHUP [reloads](../docs/security.md#changing-a-secret) certificates and users, and the CA can be replaced without a restart.
+- SIGHUP [reloads](../docs/run/security.md#changing-a-secret) certificates and users, and the CA can be replaced without a restart.
 - A certificate for Prometheus that can only read metrics, an alert for a stale archive, a log of who gave each admin command, and a Grafana dashboard.
 - Commands find a running `picket dev` with no flags. The status page shows keys, disks and cache hits, and finds a key's chain.
-- Builds for macOS, release archives, a container image, and files for Compose and Kubernetes. [Some have never been run](../docs/deploy.md#what-has-been-run).
+- Builds for macOS, release archives, a container image, and files for Compose and Kubernetes. [Some have never been run](../docs/run/deploy.md#what-has-been-run).
 - `--round`, which trades CPU for quicker writes on a busy node.
-- A [guide](../docs/guide.md), and examples in Python and TypeScript.
+- A [guide](../docs/use/guide.md), and examples in Python and TypeScript.
 
 ### Changed
 
@@ -158,9 +158,9 @@ so go by the manual for what holds today. Most have a file in [bugs](bugs), and 
 - A cluster with much data evens itself out only after a minute of calm, and waits longer before it quarantines a slow node. One slow or lossy link costs no node its place.
 - A nearly full disk makes its chains answer `NOSPACE` to writes that add data.
 - A node that has just started sends its reads to members that have loaded their keys, and loads its own with the CPU that requests leave over. On a disk of under 16 GiB it keeps a smaller reserve.
-- On Linux, half of a node's heap is in huge pages, so an idle node takes [more memory](../docs/storage.md#memory).
+- On Linux, half of a node's heap is in huge pages, so an idle node takes [more memory](../docs/design/storage.md#memory).
 - Sweeps, compactions, copies and backups share one pacer.
 - The Go client reads from near nodes, and a hot key's reads wait less for the tail.
 - `picket manager rebuild` needs `--accept-loss` for a chain that may lose writes. `picket node lost` takes several names.
 - `picket status` gives a node's zone and machine a column each. `picket bench` retries a write that got `NOSPACE`, and lists the reasons for `TRYAGAIN`.
-- The systemd units read `/etc/picket` through the group `picket-secrets`, [which must exist](../docs/deploy.md#install).
+- The systemd units read `/etc/picket` through the group `picket-secrets`, [which must exist](../docs/run/deploy.md#install).

@@ -2,7 +2,7 @@
 
 **Problem.** [The import](import.md) read each key once, so the source's writers had to stop. At 80,000 keys a second, 300 million keys close the shop for an hour. A second run missed deletions.
 
-**Decision.** `--follow` hears *which* keys change, through `CLIENT TRACKING ON BCAST`. It reads each on both sides, and writes the difference. [docs/import.md](../docs/import.md#following-a-live-redis) is its guide.
+**Decision.** `--follow` hears *which* keys change, through `CLIENT TRACKING ON BCAST`. It reads each on both sides, and writes the difference. [docs/run/import.md](../docs/run/import.md#following-a-live-redis) is its guide.
 
 The proofs of a source, the quiet time and the roll call of replicas, which this entry tells of, have been [replaced](import-runs.md).
 

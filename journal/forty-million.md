@@ -19,7 +19,7 @@ and the loss of machines, of the managers' majority, and of power. No check foun
 | 60% of linear growth from 10 machines to 100 | 43%, on an earlier build | **missed** |
 | 1,000 small machines | We asked for them once more, and none started. The most so far is [300](scaling.md#three-hundred-machines) | **not run** |
 
-Everything is measured down to [Sizing](../docs/scaling.md#sizing-the-real-2-tb), and each figure is from one run of `677bd37`, built by `make build`, unless it says otherwise. The machines were
+Everything is measured down to [Sizing](../docs/run/scaling.md#sizing-the-real-2-tb), and each figure is from one run of `677bd37`, built by `make build`, unless it says otherwise. The machines were
 virtual, with 4 GiB a core, on shared hosts, and their packets went through a tunnel in user space that took about as much CPU as Picket.
 Their speeds differed by two times and more. [The journal](scaling.md) has the runs of earlier builds, and what went wrong.
 
@@ -58,7 +58,7 @@ Every read was current, and the peak's own latency did not rise.
 
 | Fault | What clients saw | Repair |
 |---|---|---|
-| Five nodes [restarted in turn](../docs/deploy.md#restart-or-upgrade) | No request failed, and the slowest write took 0.38 s | Nothing was copied. All was well 18 to 42 s after each SIGTERM. A node loaded its keys at 4 to 10 s a GB |
+| Five nodes [restarted in turn](../docs/run/deploy.md#restart-or-upgrade) | No request failed, and the slowest write took 0.38 s | Nothing was copied. All was well 18 to 42 s after each SIGTERM. A node loaded its keys at 4 to 10 s a GB |
 | Two machines destroyed, a minute apart | No request failed, though about 2,300 were sent again each time. The slowest writes took 1.27 and 1.07 s | The first one's 14 chains waited 20 s for it, and had five members again after about 45 s |
 | The moment, while the second one's 14 replicas were being copied: one manager killed, four more machines cut off from all but the clients, and the leader killed once it had logged 45 of their 56 removals | For 19 s, 65 chains refused writes, and 0.8% of reads failed. The generators dropped 1,669 writes unsent | **Every chain had taken a write 1.5 s after** one manager's restart. Within 5 s of their links' return the four had 54 of their places again; two had been copied elsewhere |
 | Power cut of all nodes and managers, for 10 s | The median chain took a write 4.6 s after the restart, and the last after 9.2 s. **Requests went on failing for about a minute:** 1.2 million after those 9 s, nearly all of them reads that the generators dropped unsent | [See below](#after-the-power-cut) |
@@ -96,7 +96,7 @@ This was last measured on `0738d75`. From 10 machines of one core to 100, the ra
 
 **A client that talks to every node does not scale, and one that reads in its own zone does little better.** It has fewer requests for each node, so fewer share a packet, and on these machines packets set the rate.
 **What does scale is a back end that talks to few nodes:** on `714fa3a`, with a few chains for each, that kept [96% of linear from 10 machines to 200](scaling.md#the-highest-rate).
-So [keep each back end to a cell](../docs/placement.md#keeping-a-back-end-to-a-cell). On one machine, 48 nodes then took [1.2 times the packets](cells.md#clients) for an operation that 5 did, and 1.9 times otherwise.
+So [keep each back end to a cell](../docs/run/placement.md#keeping-a-back-end-to-a-cell). On one machine, 48 nodes then took [1.2 times the packets](cells.md#clients) for an operation that 5 did, and 1.9 times otherwise.
 
 ## How it was run
 

@@ -7,7 +7,7 @@ counter: see the accounts in [bugs](bugs) that start with `cargo`, `crate`, `fer
 `safe to switch` was a guess too. It meant three seconds of silence and a roll call of replicas. An idle writer passed the first, and a replica that
 awaited its full copy passed the second, with 200 of 200 wallets lacking a purchase.
 
-**Decision.** Infer nothing across a change. [docs/import.md](../docs/import.md#following-a-live-redis) is the guide.
+**Decision.** Infer nothing across a change. [docs/run/import.md](../docs/run/import.md#following-a-live-redis) is the guide.
 
 1. A run records each master's *standing*: process, role, epoch and slots, evictions, and the counts of the commands that move data wholesale.
    Every read ends by asking for it again, and by a `PING` on the connection that hears of flushes. Any difference ends the run.

@@ -1,6 +1,6 @@
 # Moving in from Redis
 
-**Decision.** `picket import` is a client of both sides. It scans each master, and writes each key with one TXN that requires the key to be missing. [docs/import.md](../docs/import.md) is its guide.
+**Decision.** `picket import` is a client of both sides. It scans each master, and writes each key with one TXN that requires the key to be missing. [docs/run/import.md](../docs/run/import.md) is its guide.
 
 ## Options (reasoned; only the last was built)
 
@@ -23,7 +23,7 @@
 
 ## Resuming and replacing
 
-These details lie behind [If it stops](../docs/import.md#if-it-stops).
+These details lie behind [If it stops](../docs/run/import.md#if-it-stops).
 
 - A plain import makes a checkpoint every thousand keys or so. After a crash, the keys that it lists as already in Picket
   are at most about a thousand more than `--parallel`, for each master.

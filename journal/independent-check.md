@@ -340,7 +340,7 @@ The same reader wrote none of these changes, and asked whether the old test was 
 | 56200fe: `TestLargeRepliesDoNotPileUp` | The same | **Not quite,** by reading. The bounds are the same, but the node now starts 4 MiB below its limit, so nothing here shows that these replies still flow on a node that is already at it |
 | 56200fe: `TestOutputBufferTakesWhatTheSocketCannot` | The total moved to the budget | Yes, by reading |
 | 56200fe: `TestOutputBufferHoldsBackAndThenDropsAClientThatReadsNothing` | `Write` no longer waits; its caller must call `Wait` | Yes for the spool, by reading: a total of 12 is short at 9, where the old limit was 10. But the test now calls `Wait` itself, so it no longer shows that a writer is held back. That needs a test of the server |
-| 71ea8e8, 5762b04: `MULTI` in `TestConnectionCommands` | The refusal moved to `EXEC` on purpose, as docs/commands.md says | Yes, by reading. Each reply is matched as closely, and the queued `SET` must still have no effect |
+| 71ea8e8, 5762b04: `MULTI` in `TestConnectionCommands` | The refusal moved to `EXEC` on purpose, as docs/use/commands.md says | Yes, by reading. Each reply is matched as closely, and the queued `SET` must still have no effect |
 
 ## Repeated after the store, the request path and the leases were rebuilt
 
@@ -720,7 +720,7 @@ One flaw was found by reading, and left: a TRANSFER that has fetched its keys, a
 |---|---|
 | Impatient clients: 6,500 writes a second, from 1,000 | **Lighter, after a failure.** At 1,000 the store answers 82%, and 90% if forwarded, against the 90% asked. That bound was out of reach, since each orderly close costs at least one write. Nothing tests that rate now. If nothing is dropped the test fails, with 45% |
 | The worst-served of them gets a quarter of a share, from a third | **Weaker, and the store was at fault.** It gave 30%, and clients then starved at full size. 231f74a mended that, and asks for half |
-| A large transaction waits at most 10 s beside idle ones, from 5 | **Weaker.** It waits 6 s, and 89e0f57 passes that case too. Only the case of 200 KB fails there. [multi.md](../docs/multi.md) promises no more |
+| A large transaction waits at most 10 s beside idle ones, from 5 | **Weaker.** It waits 6 s, and 89e0f57 passes that case too. Only the case of 200 KB fails there. [multi.md](../docs/use/multi.md) promises no more |
 | Slow streams hold at most 113 MiB, from 64 | The test was wrong: 55 MiB are the fake's copies. They hold 99, and 147 if a stream keeps its buffer. It fails on 89e0f57 |
 | `plan/testdata/slow` and `absence` | They follow rules that were changed on purpose, and that promises.md states. The old case of a busy node is kept, with its new minute |
 | The simulator goes by each view's sizes, and excuses chains that were too small | As strict for the stories that it had |
@@ -833,7 +833,7 @@ The 15 scripts of wrong answers and the 134 of mended bugs all held on that comm
 ## 8 January 2027: splits and merges, a small cache, and regions
 
 By another reader who wrote none of the system, with the recorder of the last section. It now follows every chain that is ever made, and joins their feeds by the rule in
-[feed.md](../docs/feed.md#splits-and-merges) alone. It also makes `SCAN` tours of the masters. In the new scenarios a node has some 15 MB of data, and a cache of 2 MiB.
+[feed.md](../docs/use/feed.md#splits-and-merges) alone. It also makes `SCAN` tours of the masters. In the new scenarios a node has some 15 MB of data, and a cache of 2 MiB.
 The machine was overloaded: up to three clusters shared five cores.
 
 | Scenario | Requests at `fbfe39b9` | Again, with the fix below |

@@ -38,7 +38,7 @@ Three trial runs came before, on earlier commits:
 
 **The last restore (run 1, and probably 101).** The script takes every disk of one chain, restores what is lost, and waits for a clean status.
 In run 1 two retired chains lay on the same nodes. The restore exited with 0 and every chain took writes, but status went on reporting those two, as
-[growing.md](../docs/growing.md) says that it will. So the script asks for more than is promised. It was not changed. Run 101 printed no status, but its logs fit.
+[growing.md](../docs/run/growing.md) says that it will. So the script asks for more than is promised. It was not changed. Run 101 printed no status, but its logs fit.
 The restored chain's data and repeats were therefore checked only in run 6, which had no moves: **no run checks a chain's restore after merges.**
 
 **Short tours (run 7).** Two `SCAN` tours of the masters missed one chain's keys, 372 and 378 of 3,000, amid resets. That breaks H13. All three masters

@@ -21,7 +21,7 @@ view to open, and replies keep their order, so one such read stalled its whole c
    alone, and gets TRYAGAIN after 20 ms if many replies wait behind it.
 
 Afterwards, at 20,000 operations a second, no tenth of a second had fewer than 17,000 reads a second, the slowest read took
-22 ms, 57 attempts got TRYAGAIN, and the slowest write took 985 ms (measured, one run). `docs/speed.md` at `b028ebb` has the
+22 ms, 57 attempts got TRYAGAIN, and the slowest write took 985 ms (measured, one run). `docs/run/speed.md` at `b028ebb` has the
 same at peak. A node that is *paused* refuses nothing, so there the first half second of stalls remains.
 
 **An idle link was slow to be refused.** It took one beat to provoke a reset, a second to meet it, and a third to dial: up to 375 ms, in which a head logged writes

@@ -1,7 +1,7 @@
 # One pure package decides what a damaged log may give up
 
 **Decision.** [`internal/protocol/lineage`](../internal/protocol/lineage) says whether a copy may be cut, dropped or overwritten, or must wait. A running replica, the store's mender and the
-simulator all call it. A damaged log answers for its entries up to a **floor**, which the members' logs bound. The rule is [D4](../docs/protocol-recovery.md#damage).
+simulator all call it. A damaged log answers for its entries up to a **floor**, which the members' logs bound. The rule is [D4](../docs/design/protocol-recovery.md#damage).
 
 ## The problem
 

@@ -162,4 +162,4 @@ Relaying the nodes' reports through a follower would also cover a cut-off manage
 **Stated, not mended:** a chain that is barred when the majority goes reads nothing until it is back. A bar could name the members that the takeover keeps, and arbiters could go on
 promising to those. But a second takeover of the same view would then need a second kind of bar, and V7's argument would have to be made again, for a window of a few milliseconds.
 
-[The promises](../docs/promises.md#limits) state exactly what is not covered.
+[The promises](../docs/use/promises.md#limits) state exactly what is not covered.

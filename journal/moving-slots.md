@@ -100,7 +100,7 @@ Each rule was then taken out, and the shortest story that breaks a promise is:
 
 ## As it was built
 
-The rules are S1 to S8 in `docs/protocol.md`. [slot-map.md](slot-map.md) has the measurements. These departures are reasoned, and the model does not have them:
+The rules are S1 to S8 in `docs/design/protocol.md`. [slot-map.md](slot-map.md) has the measurements. These departures are reasoned, and the model does not have them:
 
 - **A chain in doubt serves the slots that were not moving.** The view carries those with the epoch. Otherwise a power cut would close all of a source until its target was back too.
 - **The source's Cancel can end a move,** if it has not restarted, or if the target's disks are lost. With the target's word alone, a lost target would block its source for ever.

@@ -1,7 +1,7 @@
 # A noisy host, on purpose
 
 **The decision.** `picket-lab drill NAME --noise SEED` stalls the cluster as shared hosts have, so that a drill meets a stall when we choose, and not in CI.
-Every drill also watches its host, with a probe on each core. [docs/drills.md](../docs/drills.md#a-noisy-host) has the rules.
+Every drill also watches its host, with a probe on each core. [docs/design/drills.md](../docs/design/drills.md#a-noisy-host) has the rules.
 
 **The problem.** Three of five runs of CI were refused for one drill each, and the ends of their output could not tell the host's fault from the product's.
 One was put down to the host and [was the product's](bugs/lossy_first_stall_blames_healthy_node.md).

@@ -37,7 +37,7 @@ The rates leave out the first minute, in which there is nothing to sweep. In tha
 **I guessed that pacing the moves would be enough.** But the count took a third of each round and moved nothing, so the moves still came ten seconds on and eight off.
 The walk that moves now counts as well. Its count is a round old when it is used, which costs a little room and halves the walking.
 
-The machine was too busy to show what the pacer does for latency. [docs/speed.md](../docs/speed.md) has runs on a quiet one, with a bare `fdatasync` beside them.
+The machine was too busy to show what the pacer does for latency. [docs/run/speed.md](../docs/run/speed.md) has runs on a quiet one, with a bare `fdatasync` beside them.
 
 ## Sweeps walked through every request ID
 

@@ -29,7 +29,7 @@ The kill drill, with both builds side by side on crowded cores, gave 1.7 to 2.5 
 
 ## The design, and the others (reasoned, not built)
 
-The chain's own ask and grant stay as they were, and the pair's grant *repeats* them ([L9 to L12](../docs/protocol.md#one-ask-and-one-grant-for-each-pair-of-nodes)).
+The chain's own ask and grant stay as they were, and the pair's grant *repeats* them ([L9 to L12](../docs/design/protocol.md#one-ask-and-one-grant-for-each-pair-of-nodes)).
 So every odd case (a learner, a view that is spreading, a lost commit, a cold or full member, format 8) needs one condition, and no second protocol. An upgrade is the first ask that names its process.
 
 | Option | Why not |

@@ -55,4 +55,4 @@ with the reply checked too, 10 seeds of 20,000 failed. Three remedies were weigh
 - *Notice sooner.* A link now [dials again as soon as it breaks](lease.md). That narrows the window for a death, and does nothing for a cut.
 - *Withhold the reply* until the manager confirms, and say INDOUBT if it does not. This closes it, and the head has usually asked already while it waited out L3.
 
-The last two are built. The write still takes effect, which [promises.md](../docs/promises.md#limits) now says: what is kept is that nobody is told that it is safe.
+The last two are built. The write still takes effect, which [promises.md](../docs/use/promises.md#limits) now says: what is kept is that nobody is told that it is safe.

@@ -1,6 +1,6 @@
 # The protocol's tuning and rare cases
 
-These clauses are part of the [numbered rules](../docs/protocol.md), and code cites them by the same numbers. They are kept here because
+These clauses are part of the [numbered rules](../docs/design/protocol.md), and code cites them by the same numbers. They are kept here because
 only someone who changes that code needs them. Unlike the rest of the journal, this file describes the present: change it with the code.
 
 ## V3

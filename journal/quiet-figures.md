@@ -1,6 +1,6 @@
 # Every run behind the page of figures
 
-[docs/speed.md](../docs/speed.md) needed one set of figures from the finished build, since each change had been timed by itself, and often on crowded cores. This entry has every run in its order. None was discarded.
+[docs/run/speed.md](../docs/run/speed.md) needed one set of figures from the finished build, since each change had been timed by itself, and often on crowded cores. This entry has every run in its order. None was discarded.
 
 Each section had a fresh virtual machine of 32 AMD EPYC cores and one disk, which ran nothing else. **Its host was shared, and often busy.** "Wait" is how long the cores waited for the host, beside the CPU time that they got.
 Where two builds ran, they took turns, the old one first, under the new one's generator. Latencies are in ms. All is measured, unless it says otherwise.
@@ -92,7 +92,7 @@ For the old build it was 49 of 54, and 42 of those.
 ## Other loads, and features
 
 The same builds ran on another machine, whose disk was calm. The new runs waited 20, 20 and 4 s beside about 850 of CPU, and the old 121, 56 and 29 beside about 900, which flatters the ratios of rates a little.
-No request failed, no view changed, and every ledger and wallet was correct. The commands are in [docs/speed.md](../docs/speed.md).
+No request failed, no view changed, and every ledger and wallet was correct. The commands are in [docs/run/speed.md](../docs/run/speed.md).
 
 | | New | Old | Ratio of medians | Aim |
 |---|---|---|--:|--:|
@@ -165,7 +165,7 @@ So the slow clean reads in asia have been seen only on a busy host. But the old 
 ## The final build
 
 The final build is `ba273c8ed95c95f4231ed1a6b58d7551c67379d4`, and old is `f1a3a4ae713d62967358937cda0348efa46c8a6d`. The peak ran on `94a8ac457ebf8d1f542e246a3b8120a8c041487e`,
-which lacks two fixes that it does not use, to blocking reads and to a learner's source across regions. The commands are in [docs/speed.md](../docs/speed.md).
+which lacks two fixes that it does not use, to blocking reads and to a learner's source across regions. The commands are in [docs/run/speed.md](../docs/run/speed.md).
 Every ledger was correct, and every read of the hot key current. No attempt failed, except around the kill. Time ran out before idle players, the tables' size, transfers, scripts and blocking reads.
 
 ### The peak, on a calm disk

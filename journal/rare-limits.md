@@ -1,8 +1,8 @@
 # The rare limits, in full
 
-[docs/promises.md](../docs/promises.md#limits) names each limit in a sentence or two. Those below take several faults at
+[docs/use/promises.md](../docs/use/promises.md#limits) names each limit in a sentence or two. Those below take several faults at
 once, or a sick machine, and their exact conditions and reasons crowded out the limits that users meet. They all still
-hold. The rules are those of [the protocol](../docs/protocol.md).
+hold. The rules are those of [the protocol](../docs/design/protocol.md).
 
 ## Without a majority of managers, or without witnesses
 
@@ -39,23 +39,23 @@ hold. The rules are those of [the protocol](../docs/protocol.md).
   A copy from before that does not halt it. Unless a member can show that it has the same history, the whole copy is set aside.
 - If *every* member of the current view loses its disk or comes back on an old one, the chain may restart without its newest writes. There is an alarm only if another node has copied them.
 - The *current* view is what counts for promise 1. A member that was just removed, as slow, to even out load or for a cut that has just healed, is no survivor.
-  If the rest die as that view is issued, the chain waits for an operator. Its copy is kept, and an operator can [start the chain from it](../docs/runbook.md#start-a-chain-from-an-older-copy).
+  If the rest die as that view is issued, the chain waits for an operator. Its copy is kept, and an operator can [start the chain from it](../docs/run/runbook.md#start-a-chain-from-an-older-copy).
 
 ## Damage
 
-- Damage can cost keys whose own bytes are good. No wrong value is served, but their reads are refused until you [restore a backup](../docs/backup.md):
-  - Every replica has lost a table that lies across them, and its [list of keys](../docs/storage.md#damage) cannot tell which it had: that is lost too, or was never written, or the node has lost over about a million keys.
+- Damage can cost keys whose own bytes are good. No wrong value is served, but their reads are refused until you [restore a backup](../docs/run/backup.md):
+  - Every replica has lost a table that lies across them, and its [list of keys](../docs/design/storage.md#damage) cannot tell which it had: that is lost too, or was never written, or the node has lost over about a million keys.
     Nothing then says which keys had a newer value in it. If the chain's own records are among them, it can create and delete no key either.
   - The one good copy of a small value is on a node that has been away for longer than the log and the feed reach. Nothing then says whether the key has changed since. That copy is kept, so you can read it first.
 - A chain waits for a damaged log that lacks a write with no good copy, unless another member shows that it never committed (D4). None can after `picket manager rebuild`, nor below format 9 if the chain
-  has just restarted from that write. [Go on without that log](../docs/runbook.md#picketdamageunmended).
-- A nearly full node stops once for each bad table, and [patches](../docs/storage.md#damage) it at the next start. For a table that cannot be patched it stops at every start, until you give it room or replace it.
+  has just restarted from that write. [Go on without that log](../docs/run/runbook.md#picketdamageunmended).
+- A nearly full node stops once for each bad table, and [patches](../docs/design/storage.md#damage) it at the next start. For a table that cannot be patched it stops at every start, until you give it room or replace it.
 
 ## Slow nodes, networks and disks
 
 These hold for what [stepping aside](stepping-aside.md#what-is-left) does not catch, and for every node before format 11.
 
-- A [quarantined](../docs/runbook.md#a-node-is-quarantined) node's chains stay a member short if no node is spare. While half of a node's peers are short of CPU, it is not quarantined for being slow.
+- A [quarantined](../docs/run/runbook.md#a-node-is-quarantined) node's chains stay a member short if no node is spare. While half of a node's peers are short of CPU, it is not quarantined for being slow.
   Nor is a sick node while a fifth of the machines are quarantined already, or while most of its peers have trouble of their own. One lossy or slow link, or a loss of under 2%, is left alone.
   With much data, a slow node holds its chains up for ten seconds before it is taken out, and for a minute if it is short of CPU. One whose slowness comes and goes more often than that stays in.
 - While half of a chain's members are short of CPU, a silent death costs its writes two seconds, where it otherwise costs one.

@@ -105,7 +105,7 @@ The differences are within the noise. Each case of that benchmark allocates as o
 
 ## What is left
 
-No server can order what a library has put on several connections. [docs/pipelines.md](../docs/pipelines.md) lists those, and they are limits.
+No server can order what a library has put on several connections. [docs/use/pipelines.md](../docs/use/pipelines.md) lists those, and they are limits.
 
 | Stale reads of `SET 1; SET 2; GET`, on the prototype | Before | After | Redis Cluster 7.0 |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Backups and restores: the rare cases
 
-[The manual](../docs/backup.md) has the rules and the steps, and [backup.md](backup.md) has the design. This file has
+[The manual](../docs/run/backup.md) has the rules and the steps, and [backup.md](backup.md) has the design. This file has
 the detail that an operator seldom needs. In each case that needs action, the command says what to do.
 
 ## Taking a backup

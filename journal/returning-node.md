@@ -26,7 +26,7 @@ return. The TRYAGAINs that remain come in the failover, from [reads that give wa
   delayed. An asynchronous `Host.Entries` would have added states for the simulator to explore. A window on returning learners
   would have left each stall as long, and kept chains short for longer.
 - **The first guess came true second.** With the stall gone, 400 chains joined within a second and every read missed. The warm-up is
-  one pass over the keys that have only small values. It needs no list of hot keys kept on disk, and the [sizing](../docs/scaling.md)
+  one pass over the keys that have only small values. It needs no list of hot keys kept on disk, and the [sizing](../docs/run/scaling.md)
   gives the cache room for all such keys. Where it has not, the pass caches some cold ones, which the first misses push out.
 - A chain that arrives as a snapshot is not warmed. Those join one or two at a time.
 

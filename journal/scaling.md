@@ -1,7 +1,7 @@
 # What separate machines showed
 
 **Decision.** Run a few large nodes, in three zones, and have each client read in its own. On separate machines the limit is packets and the slowest machine,
-and not the store's CPU, so many small nodes cost more and answer later. [docs/scaling.md](../docs/scaling.md) has the results of the present build.
+and not the store's CPU, so many small nodes cost more and answer later. [docs/run/scaling.md](../docs/run/scaling.md) has the results of the present build.
 
 This page has what [the latest run](#the-third-run-at-full-size) taught us, then [the second](#the-second-run-at-full-size) and [the earlier ones](#what-the-earlier-runs-taught), and last
 [their figures](#the-figures-of-earlier-builds). Each figure is one run.
@@ -232,7 +232,7 @@ checked and left, so new ones sent the same traffic to the same players without 
 - **A zone that is away for 22 s is rebuilt elsewhere.** The logs that survive show 487 copies made and 173 broken off in the two minutes after the cut. At the real size that is terabytes.
 - **Healthy nodes are still removed when links stall.** Loading cost 12 replicas their places for up to a second, and the peak had six quarantines. Twice, two links between four nodes timed out in the same instant, which points at the network.
 - **The moment was milder than the one that the store is built for.** The leader died after logging the removal from one chain of 45, so few chains can have held two views. On two chains the recorded key was unreadable throughout.
-  That is what [the limits](../docs/promises.md#limits) say of a key that is being written when its tail falls silent, but I did not confirm that these were such keys.
+  That is what [the limits](../docs/use/promises.md#limits) say of a key that is being written when its tail falls silent, but I did not confirm that these were such keys.
 
 Fourteen machines vanished at once, shortly after the ledgers had been checked: nine nodes, a manager and four generators. Every chain went on, and came through the second power cut.
 
@@ -275,7 +275,7 @@ Saves had 100 bytes in place of 10.5 KB. No delay was added between the zones, s
 
 **The run fell short of the plan in two ways,** both because the disks had only 8 GiB:
 
-- At 92% of the loading, nodes reached their [reserve](../docs/storage.md) and refused writes. So the nodes ran `b43b519` with one change, a reserve 2 GB smaller.
+- At 92% of the loading, nodes reached their [reserve](../docs/design/storage.md) and refused writes. So the nodes ran `b43b519` with one change, a reserve 2 GB smaller.
 - That refusal ended 28 of the 30 generators, and their ledgers with them. New ones made up the 300 million keys with fresh players. So **the peak and the ledgers cover 5.1 million players,** and the other keys only lay in memory and on disk.
 
 [An earlier build](#forty-million-players) had all 40 million in its traffic and its ledgers. The generators gave up on a silent connection after 2 s, as usual, but waited longer while [loading and checking](#loading-collapsed-and-we-blamed-the-packets).
@@ -412,7 +412,7 @@ Idle nodes with one replica each, and three managers, on 8 cores. All figures bu
 
 A node's cost does not grow with the cluster, and the aims of 60 MB and 1% of a core are met. That is `5ecce1a`; earlier builds, on a
 noisier machine, took 1.0 to 1.4%.
-[The simulator](../docs/simulator.md) runs 2,000 nodes.
+[The simulator](../docs/design/simulator.md) runs 2,000 nodes.
 
 ### Ten machines: faults
 

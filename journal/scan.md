@@ -87,7 +87,7 @@ A sum of `DBSIZE` was 2,632 just after a planned restart, while heads were movin
 
 ## What a master covers
 
-These rules lie behind the limits on [a tour of the masters](../docs/commands.md#scans).
+These rules lie behind the limits on [a tour of the masters](../docs/use/commands.md#scans).
 
 - A node goes on covering a chain of which it has headed any slot until the chain has been unchanged for an hour, and nobody has sent `SCAN` for ten minutes.
   So a tour may take any time, if it begins within an hour of reading the cluster map, and after that hour never pauses for ten minutes.

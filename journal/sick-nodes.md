@@ -1,7 +1,7 @@
 # Sick nodes
 
 **The decision.** The leader judges each node once, against its peers: by their complaints and by the kernel's count of lost packets. Only the word of a peer whose own links are
-mostly good counts, and at most a fifth of the machines are out at a time ([M6](../docs/protocol-managers.md#the-manager)). [Loss and the bound](#loss-and-when-everything-is-bad) came later,
+mostly good counts, and at most a fifth of the machines are out at a time ([M6](../docs/design/protocol-managers.md#the-manager)). [Loss and the bound](#loss-and-when-everything-is-bad) came later,
 and so did [telling busy from sick](#busy-is-not-sick).
 
 **The problem.** The planner knew what to do about the dead, but not about a node that half works. Each chain judged its own members, and forgot
@@ -51,7 +51,7 @@ then at 15% loss some 40 short ones, spread over all the node's links, are to be
 - **Deciding everything by node.** In a partition the side to keep differs from chain to chain, and V2 binds each chain separately. So M2 still chooses the survivors when several fail at once.
 - **Keeping a cut link's end in the chains that lack the other end.** That saves some copying, but every later placement would have to know which pairs cannot share a chain.
 
-The rule that came out is [M6](../docs/protocol-managers.md#the-manager). It replaced the chains' own lists of slow members, their strikes, and the special case for a member that blames everyone.
+The rule that came out is [M6](../docs/design/protocol-managers.md#the-manager). It replaced the chains' own lists of slow members, their strikes, and the special case for a member that blames everyone.
 
 ## What went wrong on the way
 

@@ -1,6 +1,6 @@
 # The simulator's stories in detail, its changed checks and its long runs
 
-[The manual](../docs/simulator.md) says how to run the simulator and what it checks, and [simulator.md](simulator.md) has
+[The manual](../docs/design/simulator.md) says how to run the simulator and what it checks, and [simulator.md](simulator.md) has
 its design. This file has what each story stages, the checks that were changed, and the results of earlier builds.
 
 ## The first story
@@ -22,7 +22,7 @@ Managers crash, are cut off, and come back on old or empty disks, alone or all t
 After a blackout each process starts at a time of its own, so every order comes up.
 
 - **M3.** No Raft message leaves before a quorum has its note. A floor covers every commit and election that the manager had a part in,
-  a term has one leader, and a leader holds every committed entry. The only excuse is that the acceptors had forgotten too, as the [limit](../docs/promises.md#limits) says.
+  a term has one leader, and a leader holds every committed entry. The only excuse is that the acceptors had forgotten too, as the [limit](../docs/use/promises.md#limits) says.
   With no excuse at all, a floor waits for another manager's answer, and allows no vote in the term that is on the disk.
 - **M4.** Then a leader may have forgotten. It must raise the alarm as soon as a node that knows better reports, and never otherwise.
   No node acts on a forked map. If the leader is about to use a view's number again and no such node has reported, that is the limit itself:
@@ -73,8 +73,8 @@ Each view is checked against its own sizes, and in the calm every chain must rea
 
 ## The story of the feed and of erasing
 
-One seed in four goes on to the first story again, with two more clients for each chain. One follows the [feed](../docs/feed.md), and takes each page from any replica, which now and then lacks a block.
-It must get every committed entry once and in order, and an end that is current. The other renames a player, [erases](../docs/erasing.md) it, and repeats old requests, while exports go to any replica.
+One seed in four goes on to the first story again, with two more clients for each chain. One follows the [feed](../docs/use/feed.md), and takes each page from any replica, which now and then lacks a block.
+It must get every committed entry once and in order, and an end that is current. The other renames a player, [erases](../docs/run/erasing.md) it, and repeats old requests, while exports go to any replica.
 The feed's files are not simulated. The store's tests cut their power, and the `feed` drill wipes them.
 
 ## The story of the time of day
@@ -114,9 +114,9 @@ Each change was reviewed apart from its making, for whether it asks less of the 
 | A logged write may end in "elsewhere" | Sound: the check requires that a later view has committed without it, so it never can commit |
 | The disk keeps its log during a snapshot | Sound: the real store does so for longer. Its cap on the log's size is not simulated |
 | The full-size test kills four machines, and counts half-told chains one hop later | Sound: it counts what replicas know, which is nothing before a hop, and still needs 30 |
-| A member that lost its data and copied it again as a learner is no survivor of that view (seed 2117111) | Sound: both members of the current view came back on old disks, which is outside promise 1. C3 did go by a stopped learner's report of entry 13 when its disk had reached 25. That cannot hide a true survivor's write: a replica reports a log only once it has left, and has by then synced all that can commit with it. The run shows a [limit](../docs/promises.md#limits) of the store. In 20,000 seeds the change spared a disk 114 more times, against 50,596 rolled back or wiped, and never discounted a member whose disk had not been harmed |
+| A member that lost its data and copied it again as a learner is no survivor of that view (seed 2117111) | Sound: both members of the current view came back on old disks, which is outside promise 1. C3 did go by a stopped learner's report of entry 13 when its disk had reached 25. That cannot hide a true survivor's write: a replica reports a log only once it has left, and has by then synced all that can commit with it. The run shows a [limit](../docs/use/promises.md#limits) of the store. In 20,000 seeds the change spared a disk 114 more times, against 50,596 rolled back or wiped, and never discounted a member whose disk had not been harmed |
 | Once the faults have ended, a report that arrives after a newer one is dropped (seed 2287051) | Sound: a dead node's accusation came 2.8 s late, behind its newer reports, and got the only live member removed. A real manager takes reports from one stream a node, in order, and only those of its own term. Reports that are late but in order still arrive, and during the faults all do. A real accusation just before the accuser dies can stall a chain in the same way: that is the race above |
-| An arbiter is held only to the bars that the managers still have (seed 14049) | The excuse is sound: every manager and witness had forgotten a bar, which is the stated [limit](../docs/promises.md#limits), and a stale read still fails any run. But it was too wide, since it also excused a bar that the planner itself had dropped. It now applies only when a leader forgets or the operator rebuilds, and a mutant drops the bar |
+| An arbiter is held only to the bars that the managers still have (seed 14049) | The excuse is sound: every manager and witness had forgotten a bar, which is the stated [limit](../docs/use/promises.md#limits), and a stale read still fails any run. But it was too wide, since it also excused a bar that the planner itself had dropped. It now applies only when a leader forgets or the operator rebuilds, and a mutant drops the bar |
 | The full-size test counts only a batch's changes to chains | Sound: the test had failed to set up the moment, and now sets up a harder one. It waits for 65 views, but since M6 it had counted changes to nodes too, and so cut the majority with 33. Only 19 chains were half told. Now 54 are, and it still needs 30 |
 
 ## Results

@@ -1,7 +1,7 @@
 # What rebuilding the store and the request path gained
 
 **The rebuild carried the peak where the build before it collapsed, and paid for that in latency at moderate loads.** These runs are older than
-[the pacer](pacer.md) and [fair shares](fair-shares.md), which answer some of the misses below. [docs/speed.md](../docs/speed.md) has the set-up, and the present figures.
+[the pacer](pacer.md) and [fair shares](fair-shares.md), which answer some of the misses below. [docs/run/speed.md](../docs/run/speed.md) has the set-up, and the present figures.
 
 The build is `f0afd1c` unless another is named.
 "Old" is `b028ebb`, from before the store and the request path were rebuilt. Old and new ran in turn on one machine, three times each, and every run is listed in its order.
@@ -31,7 +31,7 @@ The old build collapsed, so the ratio between the two means little. On another m
 | | 625,000 | 43,800 | 1.4 / **6.2** / 121 | 8.6 / **470** / 1,351 | 215,000 | **351** | **1.61 GB** |
 
 The medians hold, but writes stall for up to 5 s, views changed in one run with no fault, and a node can exceed its cache and 1 GB, or 1.54 GB.
-The cause has not been profiled. The nodes wrote 400 MB/s to their one disk, so the first suspect is five nodes [sweeping their blob files](../docs/storage.md#garbage-in-blob-files) at once (reasoned).
+The cause has not been profiled. The nodes wrote 400 MB/s to their one disk, so the first suspect is five nodes [sweeping their blob files](../docs/design/storage.md#garbage-in-blob-files) at once (reasoned).
 The second run's summary was cut short before the ledger's verdict, so that verdict is unknown.
 
 `many-players` has two million players with small saves. It has had one long run, of `070eb6e`, and none in turn with the old build.
@@ -88,7 +88,7 @@ Rows marked † were measured on other machines or on a busy one, as their journ
 
 ## When fair shares were new
 
-Against `622ca45`, in three alternating pairs on a busy host. `docs/speed.md` as of `677bd37` has every run.
+Against `622ca45`, in three alternating pairs on a busy host. `docs/run/speed.md` as of `677bd37` has every run.
 
 - `cb44b34` did 4 to 9% less of the main job for each CPU second, and 14% less at light load. None of its six runs at the peak kept the limits. A profile put 2.7 points of 6 on the change feed.
 - `drill hot-key` failed at full size on that build (seed 896305543), on its claim of 90% and no other. Readers kept 76 to 85% when healthy, 78 to 88% with slow disks, and 63 to 72% with slow links. The writes' p99 was 24, 54 and 41 ms.
@@ -121,7 +121,7 @@ These are of `a5468ac` and `fc7c168`, which are a few commits before `677bd37`. 
 
 ## Before the links joined the event loop
 
-"New" is `677bd37`, or `43c44e1` where marked ‡ and for the hot key, the jobs and the last run of `greedy`. "Old" is `622ca45`. `docs/speed.md` as of `88b7957` has the settings.
+"New" is `677bd37`, or `43c44e1` where marked ‡ and for the hot key, the jobs and the last run of `greedy`. "Old" is `622ca45`. `docs/run/speed.md` as of `88b7957` has the settings.
 
 | `NAME`, `PLAYERS`, `FOR` | Build | Thousands per CPU second | At the median | Read p99, ms | Write p99 | Runs within the limits |
 |---|---|---|--:|---|---|--:|
@@ -184,7 +184,7 @@ These are of `a5468ac` and `fc7c168`, which are a few commits before `677bd37`. 
 
 ## On a busier host
 
-`6ad8bde` against `622ca45`, with the settings of `docs/speed.md`, but 10 s for `ROUND_TRIP`. The new waited for the host for 6, 4 and 4% of their CPU time, and the old for 17, 1 and 9%.
+`6ad8bde` against `622ca45`, with the settings of `docs/run/speed.md`, but 10 s for `ROUND_TRIP`. The new waited for the host for 6, 4 and 4% of their CPU time, and the old for 17, 1 and 9%.
 The only errors were 4,436 TRYAGAINs in the old build's first `real-saves`. **These runs showed the slower writes in `shallow`,** which `9fc4cac` then mended in part, at the price of the gain in `-35k`.
 
 | | Thousands per CPU second, new | Old | Read p99 in ms, new | Old | Write p99, new | Old |
@@ -201,7 +201,7 @@ The only errors were 4,436 TRYAGAINs in the old build's first `real-saves`. **Th
 
 ## Thirty minutes on separate machines
 
-One run each of `677bd37` at the peak, on five separate machines of 8 cores, with six more making the load, and `--request-retention 5m`. We chose the five from seven by a short test of their speed. Their packets went through a [slow tunnel](../docs/scaling.md), so a bare TCP echo and a bare `fdatasync` ran beside them.
+One run each of `677bd37` at the peak, on five separate machines of 8 cores, with six more making the load, and `--request-retention 5m`. We chose the five from seven by a short test of their speed. Their packets went through a [slow tunnel](../docs/run/scaling.md), so a bare TCP echo and a bare `fdatasync` ran beside them.
 Both delivered 625,000 operations a second, with **no refusal, no view change and a correct ledger. Both missed the limits.** [An earlier build](scaling.md#thirty-minutes-on-five-machines) missed them by far more.
 
 | | `real-saves` | `many-players` |
@@ -423,7 +423,7 @@ The old build ran the drill once, on an earlier day, and failed.
 
 What the nodes did not take, the generator never sent or gave up, with 11,000 to 73,000 timeouts a run. **Purchases are slower here than on `677bd37`,** where their p99 was 65 to 73 ms.
 
-The [jobs](../docs/benchmarks.md#jobs) ran ‡ with `RATE=50000 FOR=10s FLAGS="--job-again --job-rate=N"`. The ordinary clients got no error on either build, and no view changed.
+The [jobs](../docs/run/benchmarks.md#jobs) ran ‡ with `RATE=50000 FOR=10s FLAGS="--job-again --job-rate=N"`. The ordinary clients got no error on either build, and no view changed.
 
 | Job, N, `PLAYERS` | Build | Thousands of turns a second | Ordinary read p99, ms | Write p99 | The job's errors |
 |---|---|---|---|---|---|

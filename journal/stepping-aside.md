@@ -1,6 +1,6 @@
 # A late node steps aside, on its own word
 
-The rules are [A1 to A8](../docs/protocol-managers.md#stepping-aside). [The design](commit-and-aside.md) was written first, and this entry says what became of it.
+The rules are [A1 to A8](../docs/design/protocol-managers.md#stepping-aside). [The design](commit-and-aside.md) was written first, and this entry says what became of it.
 All figures are from nine nodes and three managers on four cores of a host whose load was two to four times its cores. So they are upper bounds.
 
 ## The problem

@@ -1,6 +1,6 @@
 # The store's thresholds and rare cases
 
-[storage.md](../docs/storage.md) describes the store. This file has what only someone who changes it needs.
+[storage.md](../docs/design/storage.md) describes the store. This file has what only someone who changes it needs.
 
 ## Writes and reads
 
@@ -68,7 +68,7 @@ A sweep keeps a damaged file until its values are mended. [pacer.md](pacer.md) h
 - While a backup or a copy holds the blob files, sweeps take at most a quarter of the reserve, since their moves free nothing yet.
 - A table gets no [list of keys](#damage) if that would take the room for compactions, or the second half of the rest.
 - A node that starts with a nearly full disk first removes the blob files that are newer than its tables, since it is about to replay their values.
-  Below an eighth of the reserve it walks the tables, and removes all that they do not refer to. With under 4 MiB free it gives up `data/ballast`, which holds that much. If another program takes that room too, it cannot start until [some is made](../docs/runbook.md#picketdisknearlyfull).
+  Below an eighth of the reserve it walks the tables, and removes all that they do not refer to. With under 4 MiB free it gives up `data/ballast`, which holds that much. If another program takes that room too, it cannot start until [some is made](../docs/run/runbook.md#picketdisknearlyfull).
   If it has any blob files, that takes a walk through its tables, at about 10 s a GB, before it serves.
 - A node that has been drained compacts its tables and empties its log, but for two segments that it keeps ready.
 

@@ -1,7 +1,7 @@
 # Small keys in memory, and what to write to disk
 
 **Decision: every small key is one packed record in a cache outside Go's heap, and Pebble gets deltas, which it merges.**
-[docs/storage.md](../docs/storage.md) describes the result, and [docs/speed.md](../docs/speed.md) has the whole cluster's figures.
+[docs/design/storage.md](../docs/design/storage.md) describes the result, and [docs/run/speed.md](../docs/run/speed.md) has the whole cluster's figures.
 
 ## The problem
 

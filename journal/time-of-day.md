@@ -83,7 +83,7 @@ One wrong turn: a node that was alone also stayed a newcomer at first. That hid 
 - A jump under `picket dev`.
 - `picket clock accept` with the wrong time, which is refused. With a node cut off from the managers, that node stayed in doubt and status said so, until the command ran again.
 
-**Not mended.** Both are in [expiry.md](../docs/expiry.md#what-can-still-be-early).
+**Not mended.** Both are in [expiry.md](../docs/use/expiry.md#what-can-still-be-early).
 
 - Killing every node 0.4 s after the jump lost all 100 rentals. No file can close that window, and beyond it lies the jump during an outage.
 - Steps of under 10 s are followed however fast they come (reasoned). A budget for them would make each a short jump, which waiting makes true, so it would only slow the creep.
@@ -104,4 +104,4 @@ A node that starts, or has been in no chain, takes its time from those that it s
 
 No jump is believed by waiting any more, and a start is checked against a stored time: see [who moves the time](operator-moves-time.md).
 
-The [simulator](../docs/simulator.md) checks the bound with one wrong clock and with all jumping together, and `picket-lab drill clock` on real processes.
+The [simulator](../docs/design/simulator.md) checks the bound with one wrong clock and with all jumping together, and `picket-lab drill clock` on real processes.

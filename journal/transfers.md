@@ -2,7 +2,7 @@
 
 **Decision.** A transfer is three ordinary entries: *take* at home, *deliver* away, *settle* at home. An outbox in the home chain's state drives them.
 Its steps name goods (`GIVE`, `HGIVE`, `SGIVE`) rather than commands, so the store derives the refund. The away chain remembers each delivery until the home chain
-says that it is settled, and not for a time. [docs/transfers.md](../docs/transfers.md) is for users, and rules T1 to T6 are in [the protocol](../docs/protocol-features.md#transfers).
+says that it is settled, and not for a time. [docs/use/transfers.md](../docs/use/transfers.md) is for users, and rules T1 to T6 are in [the protocol](../docs/design/protocol-features.md#transfers).
 
 ## The problem
 

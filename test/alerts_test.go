@@ -34,7 +34,7 @@ func TestAlertsHaveMetricsAndRunbookEntries(t *testing.T) {
 	t.Parallel()
 	rules, err := os.ReadFile(alertRules)
 	must(t, err)
-	runbook, err := os.ReadFile("../docs/runbook.md")
+	runbook, err := os.ReadFile("../docs/run/runbook.md")
 	must(t, err)
 	tests, err := os.ReadFile(alertTests)
 	must(t, err)

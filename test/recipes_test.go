@@ -23,13 +23,13 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
-// recipe is a command of docs/recipes.md, on one line, and what the page shows under it.
+// recipe is a command of docs/use/recipes.md, on one line, and what the page shows under it.
 type recipe struct{ command, shown string }
 
 // recipesAfter returns those that have the prompt.
 func recipesAfter(t *testing.T, prompt string) (recipes []recipe) {
 	pattern := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(prompt) + ` (.*(?:\n {6}\S.*)*)\n((?:[^>$` + "`" + `].*\n)*)`)
-	for _, found := range pattern.FindAllStringSubmatch(readFile(t, "../docs/recipes.md"), -1) {
+	for _, found := range pattern.FindAllStringSubmatch(readFile(t, "../docs/use/recipes.md"), -1) {
 		recipes = append(recipes, recipe{strings.Join(strings.Fields(found[1]), " "), found[2]})
 	}
 	if len(recipes) == 0 {

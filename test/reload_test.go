@@ -21,7 +21,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/net/transport"
 )
 
-// TestReloadUnderLoad changes the users and replaces the CA as docs/security.md says. No process restarts, and no request fails.
+// TestReloadUnderLoad changes the users and replaces the CA as docs/run/security.md says. No process restarts, and no request fails.
 //
 //ci:long
 func TestReloadUnderLoad(t *testing.T) {

@@ -33,7 +33,7 @@ func TestSecurity(t *testing.T) {
 	ledger := newLedger(t, c)
 	ledger.payEveryone()
 
-	// Credentials made as docs/security.md says: some by this cluster's CA, some by another.
+	// Credentials made as docs/run/security.md says: some by this cluster's CA, some by another.
 	dir := t.TempDir()
 	member, admin, otherCA, foreigner := dir+"/member", dir+"/admin", dir+"/ca", dir+"/foreigner"
 	run(t, binary, "certs", "server", "--ca", filepath.Dir(access.CAFile), "--out", member, host)

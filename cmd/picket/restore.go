@@ -170,7 +170,7 @@ func printUndone(u backup.Undone, heading string) {
 }
 
 func printCrossings(m *backup.Mended) {
-	fmt.Printf("%d transfers cross the cut. Of each, one half is undone and the other stands (docs/backup.md)\n", len(m.Crossings))
+	fmt.Printf("%d transfers cross the cut. Of each, one half is undone and the other stands (docs/run/backup.md)\n", len(m.Crossings))
 	for _, t := range m.Crossings {
 		if t.SameRestored || t.OtherRestored {
 			printRestoredSince(t)
@@ -231,5 +231,5 @@ func printBlindSpots(spots []view.Range) {
 	}
 	fmt.Printf("Some transfers' request IDs may be lost. So that none pays twice, a TRANSFER with an unknown ID gets IDEXPIRED, even a NEW one, "+
 		"if it has its home in slots %v\n", spots)
-	fmt.Println("To end that, run `picket chain trust-ids` once no program can still repeat a transfer from before the loss (docs/backup.md).")
+	fmt.Println("To end that, run `picket chain trust-ids` once no program can still repeat a transfer from before the loss (docs/run/backup.md).")
 }

@@ -119,7 +119,7 @@ func printLastBackup(out io.Writer, s *control.Status) {
 	if at := time.Unix(s.Traffic.LastBackup, 0); s.Traffic.LastBackup > 0 {
 		fmt.Fprintf(out, "The last backup or archive's cut was stored %v ago, at %s.\n", max(s.Time.Sub(at), 0).Truncate(time.Second), at.UTC().Format(time.RFC3339))
 	} else if s.Settings.Format >= format.Eleven { // Earlier releases do not say.
-		fmt.Fprintln(out, "NO BACKUP is on record: no running node has heard of one. Run `picket archive` (docs/backup.md).")
+		fmt.Fprintln(out, "NO BACKUP is on record: no running node has heard of one. Run `picket archive` (docs/run/backup.md).")
 	}
 }
 

@@ -75,7 +75,7 @@ func (c *tagEraseCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%w; some of %s may be left, so run this again", err, top.Printable(c.Tag))
 		}
-		fmt.Printf("erased %d keys of %s, and their stored replies; docs/erasing.md says when they leave the feed, the disks and the backups\n", keys, top.Printable(c.Tag))
+		fmt.Printf("erased %d keys of %s, and their stored replies; docs/run/erasing.md says when they leave the feed, the disks and the backups\n", keys, top.Printable(c.Tag))
 		return nil
 	})
 }

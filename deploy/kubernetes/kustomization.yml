@@ -1,4 +1,4 @@
-# See "Kubernetes" in docs/deploy.md.
+# See "Kubernetes" in docs/run/deploy.md.
 resources: [managers.yml, nodes.yml]
 images:
   - {name: picket, newName: registry.example.com/picket, newTag: latest} # Put your own here.

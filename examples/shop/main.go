@@ -1,4 +1,4 @@
-// Shop is a small game shop on Picket. docs/guide.md walks through it.
+// Shop is a small game shop on Picket. docs/use/guide.md walks through it.
 //
 //	go run ./cmd/picket dev      # in one terminal
 //	go run ./examples/shop       # in another

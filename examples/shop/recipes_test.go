@@ -14,7 +14,7 @@ import (
 
 // recipesWith returns the manual's TXNs that have a word, each as one line.
 func recipesWith(t *testing.T, word string) (recipes []string) {
-	for _, page := range []string{"README.md", "docs/guide.md", "docs/commands.md", "docs/expiry.md"} {
+	for _, page := range []string{"README.md", "docs/use/guide.md", "docs/use/commands.md", "docs/use/expiry.md"} {
 		text, err := os.ReadFile("../../" + page)
 		must(t, err)
 		for _, found := range regexp.MustCompile(`(?m)^ *(?:> )?(TXN \{.*(?:\n {6,}\d.*)*)`).FindAllSubmatch(text, -1) {

@@ -58,7 +58,7 @@ func TestShop(t *testing.T) {
 		}
 	}
 
-	guide, err := os.ReadFile("../../docs/guide.md")
+	guide, err := os.ReadFile("../../docs/use/guide.md")
 	must(t, err)
 
 	t.Run("each run prints what the guide says", func(t *testing.T) {

@@ -49,7 +49,7 @@ func (f serverSecurity) allowOpen(listen listenAddr, missing, harm string) error
 		return nil
 	}
 	return fmt.Errorf("refusing to listen on %s without %s: anyone who reaches it could %s; "+
-		"see docs/security.md, or give --insecure on a network that you trust", listen, missing, harm)
+		"see docs/run/security.md, or give --insecure on a network that you trust", listen, missing, harm)
 }
 
 // nodeSecurity adds what a node needs for its clients.

@@ -14,7 +14,7 @@ import (
 )
 
 // Erasing a tag removes its keys, and the replies in the receipts of the TXNs that named them.
-// The request IDs stay spent (X1 to X3 in docs/protocol.md).
+// The request IDs stay spent (X1 to X3 in docs/design/protocol.md).
 //
 // A receipt that is kept for good is listed under its tags, so that an erasure can find and empty it.
 // Listing the timed ones too would cost every purchase another row, for data that goes by itself (W6).

@@ -160,7 +160,7 @@ func TestFeedCursors(t *testing.T) {
 	expect("0 OLDEST", "1 entries to 1-4, 0 behind")
 }
 
-// replay runs a change as docs/feed.md says to, where HSET leaves a field's deadline alone.
+// replay runs a change as docs/use/feed.md says to, where HSET leaves a field's deadline alone.
 func (d *db) replay(change []string) {
 	var restore [][]string
 	for i := 2; change[0] == "HSET" && i < len(change); i += 2 {

@@ -15,7 +15,7 @@ import (
 
 // ErrResharded stops a reader that knows nothing of moves.
 var ErrResharded = errors.New("RESHARDED slots have moved to or from this chain, and this reader would miss changes or get them out of order; " +
-	"go on from the same cursor with MOVES, as docs/feed.md describes")
+	"go on from the same cursor with MOVES, as docs/use/feed.md describes")
 
 // These cursors are before the first change of a chain that a split has made, and after the last of a retired one.
 const firstCursor, endCursor = "FIRST", "END"

@@ -122,7 +122,7 @@ func withScoresRewritten(r reply, before72 bool) reply {
 	return r
 }
 
-// TestAgainstRedis runs on whatever redis-server is installed. docs/commands.md says what 7.0 cannot check.
+// TestAgainstRedis runs on whatever redis-server is installed. docs/use/commands.md says what 7.0 cannot check.
 func TestAgainstRedis(t *testing.T) {
 	server := startRedis(t)
 	before72 := !server.knows(t, "waitaof")

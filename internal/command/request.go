@@ -2,7 +2,7 @@
 // effects and a reply come out. It does no I/O, and reads no clock. Only the
 // random picks, such as SPOP and a script's, are not a function of their input: replicas get the effects.
 //
-// Commands behave as in Redis 7.2. docs/commands.md describes them for users,
+// Commands behave as in Redis 7.2. docs/use/commands.md describes them for users,
 // and layout.go shows how their data lies in kv.
 package command
 

@@ -15,7 +15,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/model/view"
 )
 
-// A transfer is three writes (rules T1 to T9 of docs/protocol.md):
+// A transfer is three writes (rules T1 to T9 of docs/design/protocol.md):
 //
 //	take      at home   takes the goods, and puts the request in the chain's outbox
 //	deliver   away      runs the other half once, and remembers its outcome in an inbox

@@ -7,7 +7,7 @@
 // Applied entries are kept for the change feed (package feed).
 // What a crash takes from memory is applied again from the log.
 //
-// docs/storage.md has a diagram, and the reasons.
+// docs/design/storage.md has a diagram, and the reasons.
 package store
 
 import (

@@ -1,6 +1,6 @@
 # A whole archive of an earlier release that has no cut fails `--check`
 
-Script: `backup_old_archive_called_damaged`. **No fix:** a [limit](../../docs/promises.md#limits).
+Script: `backup_old_archive_called_damaged`. **No fix:** a [limit](../../docs/use/promises.md#limits).
 
 - **Found by** independent testing of the fix for [an archive that passed for a backup](backup_archive_passes_for_backup.md), which causes it.
 - **How it showed.** `24e875b` or `283f004` stored changes but never a cut. `--check` fails, and a restore goes on, but exits with 3. Archives of `96b4ed3` are not affected.

@@ -3,9 +3,9 @@
 Scripts: `boards_feed_readers_starve_archive`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `boards`.
-- **How it showed.** Promise (docs/backup.md): an archive stores a cut --every so often, and a lost chain comes back as of "about
-  a second before the loss". docs/storage.md gives backups a rate of their own (--copy-rate), apart from the 48 MiB a second of
-  the feed's readers. docs/feed.md: "Nothing waits for a reader". Steps: one chain takes 1 MB of saves a second, beside an archive
+- **How it showed.** Promise (docs/run/backup.md): an archive stores a cut --every so often, and a lost chain comes back as of "about
+  a second before the loss". docs/design/storage.md gives backups a rate of their own (--copy-rate), apart from the 48 MiB a second of
+  the feed's readers. docs/use/feed.md: "Nothing waits for a reader". Steps: one chain takes 1 MB of saves a second, beside an archive
   with --every=2s. For 30 s, 32 connections (as many as one Follow has pages open) read an earlier part of the feed again, which
   has saves of 500 KB. Expected: a cut every 2 s. What comes: one or two cuts in all, since the archive's reads queue behind the
   readers'. --control has no readers.

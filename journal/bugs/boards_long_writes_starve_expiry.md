@@ -3,7 +3,7 @@
 Scripts: `boards_long_writes_starve_expiry`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `boards`.
-- **How it showed.** Promise (docs/expiry.md): on a healthy chain a read shows an expired key "for at most 125 ms and one commit".
+- **How it showed.** Promise (docs/use/expiry.md): on a healthy chain a read shows an expired key "for at most 125 ms and one commit".
   Even in a mass expiry "a node deletes 10,000 to 40,000 keys a second, and one more for each deadline that clients set". Steps:
   one chain of three. 20,000 keys run out evenly over 20 s, a tenth of that rate. Meanwhile two clients each repeat ZUNIONSTORE of
   a board of 80,000 members. No fault is made, and no request fails. Expected: each key goes at its deadline, or at worst one long

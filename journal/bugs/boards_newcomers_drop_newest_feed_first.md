@@ -3,7 +3,7 @@
 Scripts: `boards_newcomers_drop_newest_feed_first`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `boards`.
-- **How it showed.** Promise (docs/feed.md): beyond --feed-size "the oldest entries go early"; "Entries go oldest first"; a cursor
+- **How it showed.** Promise (docs/use/feed.md): beyond --feed-size "the oldest entries go early"; "Entries go oldest first"; a cursor
   stays good "after every replica has been replaced". Steps: 16 chains of two replicas, with --feed-size=32MiB. Write 28 MB
   evenly, in 28 rounds, and take cursors before the last round. Replace the nodes' disks one at a time, waiting for status in
   between. Write 16 rounds more. Expected: the oldest 12 rounds or so go. The reader is 17 rounds behind, half of what the feed

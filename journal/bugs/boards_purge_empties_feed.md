@@ -3,8 +3,8 @@
 Scripts: `boards_purge_empties_feed`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `boards`.
-- **How it showed.** Promise (docs/feed.md): "An entry is served for the whole retention, unless --feed-size ends it sooner";
-  beyond that size "the oldest entries go early", and the size is to be chosen by what the chains write. docs/erasing.md: a purge
+- **How it showed.** Promise (docs/use/feed.md): "An entry is served for the whole retention, unless --feed-size ends it sooner";
+  beyond that size "the oldest entries go early", and the size is to be chosen by what the chains write. docs/run/erasing.md: a purge
   runs "while it serves", and leaves the feed alone. Steps: three nodes with --feed-size=64MiB hold 150 MB of saves, which are no
   longer in the feed. A player saves 2 KB twenty times a second, so the feed has a few MB. Erase a player and purge; erase another
   and purge again. A reader of the feed pauses during the second purge, and so does the archive. Expected: both go on. What comes:

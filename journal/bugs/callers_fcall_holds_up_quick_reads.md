@@ -4,7 +4,7 @@ Scripts: `callers_fcall_holds_up_quick_reads`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `callers`.
 - **How it showed.** Promise (the client's package): "a read that has to wait, or is large, never holds up one that does not".
-  docs/commands.md: after PICKET NOWAIT a read gets WOULDWAIT if it needs another node. Steps: two chains on separate nodes. The
+  docs/use/commands.md: after PICKET NOWAIT a read gets WOULDWAIT if it needs another node. Steps: two chains on separate nodes. The
   members of slot 0's chain are killed. One goroutine calls FCallRO on the whole chain, one call a second. Another calls Get on a
   clean key of the whole chain, with a deadline of 500 ms. Expected: each Get succeeds. Comes: for about half of the time they
   wait, and fail at their deadline. --control has the first goroutine call Get on the dead chain, which waits just as long.

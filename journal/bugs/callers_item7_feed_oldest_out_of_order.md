@@ -4,7 +4,7 @@ Scripts: `callers_item7_feed_oldest_out_of_order`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `callers`.
 - **How it showed.** Promise (picket feed --help): "each chain's and each key's lines come in order". The Go client's Follow and
-  docs/feed.md say the same. Steps: a wallet counts up. Its chain splits, and the wallet goes to the new chain, on other nodes.
+  docs/use/feed.md say the same. Steps: a wallet counts up. Its chain splits, and the wallet goes to the new chain, on other nodes.
   That chain takes saves until --feed-size has dropped the move from its feed, and the wallet goes on counting. Then `picket feed
   --once` runs. Expected: the wallet's values only rise, or an error. Comes: older values after newer ones. --control writes no
   saves, so the move stays in the feed.

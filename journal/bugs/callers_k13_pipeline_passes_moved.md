@@ -3,7 +3,7 @@
 Scripts: `callers_k13_pipeline_passes_moved`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `callers`.
-- **How it showed.** Promise (docs/pipelines.md): "On one connection, the commands of one slot take effect in the order in which
+- **How it showed.** Promise (docs/use/pipelines.md): "On one connection, the commands of one slot take effect in the order in which
   they were sent." Steps: a cluster client is connected to a slot's head. That node pauses, and comes back as a plain member. The
   client sends SET k 1. The other members are restarted as planned, until the node is the head again. The rest of the pipeline,
   SET k 2, arrives. The client reads both replies and, as every library does, sends on whatever got MOVED. Expected: k is 2.

@@ -20,7 +20,7 @@ Script: `clocks_wrong_together`. **Fixed.**
 
   Two more ideas were weighed, and not built. The managers' clocks would be further votes, but a time server that misleads most nodes misleads them too. And the time of the log's last entry shows a long gap at a start,
   but so does every outage of that length, after which rentals that have really ended would be served for another hour.
-- **Second fix.** With [one clock for each node](../time-of-day.md), a jump ahead of over an hour is believed only after `picket clock accept`. Clocks that are wrong when all nodes start remain, as shown above, and `docs/promises.md` assumes that they are not.
+- **Second fix.** With [one clock for each node](../time-of-day.md), a jump ahead of over an hour is believed only after `picket clock accept`. Clocks that are wrong when all nodes start remain, as shown above, and `docs/use/promises.md` assumes that they are not.
 - **Third fix.** Steps of under 10 s were followed however fast they came, so 8 s each second took the time two hours ahead with no doubt.
   Such steps now have an allowance of a minute, which comes back at 1/64 of the time that passes. The rest add up to a jump.
   That alone failed its test: a jump kept the wait of its first size, 16 s, and was then believed at whatever size it had grown to. The wait now grows with it.

@@ -1,6 +1,6 @@
 # A witness that restarted could forget a bar along with the managers
 
-No script. **Partly fixed.** The rest is a [limit](../../docs/promises.md#limits).
+No script. **Partly fixed.** The rest is a [limit](../../docs/use/promises.md#limits).
 
 - **Found by** reading the code and the project's own documents.
 - **How it showed.** Reasoned only. Three members stay cut off after a takeover. Every manager returns on an old disk, and briefs the restarted witnesses with no bar. The three get a lease again, and serve old values.

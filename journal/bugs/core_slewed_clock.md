@@ -1,6 +1,6 @@
 # A slewed or coarse clock stretched leases and standstills
 
-No script, since it would have to slew the clock of the whole machine. **Partly fixed.** The rest is an [assumption](../../docs/promises.md#assumptions).
+No script, since it would have to slew the clock of the whole machine. **Partly fixed.** The rest is an [assumption](../../docs/use/promises.md#assumptions).
 
 - **Found by** reading the code and the project's own documents.
 - **How it showed.** Reasoned only. A lease allows for 1% on each clock, and chrony by default slews by up to 8%. A cut-off member could then read for

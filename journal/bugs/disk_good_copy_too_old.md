@@ -1,6 +1,6 @@
 # The one good copy of a value was not used, since its node had been away too long
 
-Scripts: `disk_good_copy_too_old`. **Partly fixed.** The rest is a [limit](../../docs/promises.md#limits).
+Scripts: `disk_good_copy_too_old`. **Partly fixed.** The rest is a [limit](../../docs/use/promises.md#limits).
 
 - **Found by** independent testing of `283f004`, in its part on disk.
 - **How it showed.** A save that was bad on four members stayed unreadable beside a good copy on the fifth.

@@ -3,7 +3,7 @@
 Scripts: `disk_slow_reader_fills_disk`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `disk`.
-- **How it showed.** Promise (docs/storage.md "Garbage in blob files"): blob files take 1.4 to 1.7 times their live bytes, up to
+- **How it showed.** Promise (docs/design/storage.md "Garbage in blob files"): blob files take 1.4 to 1.7 times their live bytes, up to
   twice on a mostly empty disk, and "an emptied file is removed once no reader may need it". Steps: a node on a disk of 1.5 GB has
   20 MB of saves, and a hash of 100 MB with no large value in it. One client starts an HGETALL of the hash, and reads it steadily
   at 200 KB a second. Meanwhile the same 200 saves are overwritten, 2 GB in all, at 40 MB a second at most. Expected: the

@@ -3,7 +3,7 @@
 Scripts: `disk_slow_readers_pin_memory`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `disk`.
-- **How it showed.** Promise (docs/deploy.md "Memory", docs/storage.md "Memory"): a node takes its --cache and at most about 1 GB
+- **How it showed.** Promise (docs/run/deploy.md "Memory", docs/design/storage.md "Memory"): a node takes its --cache and at most about 1 GB
   more. Steps: one hash of 150 MB. Ordinary writes of 900-byte values go on. After each 60 MB of them, one more client starts an
   HGETALL of the hash and reads it steadily at about 1 MB a second, far above the documented 64 KiB in 30 s. There are 32 in the
   end. Expected: the node, with a cache of 64 MiB, stays under 1.1 GB (the script allows 1.5), or cuts such readers off, or makes

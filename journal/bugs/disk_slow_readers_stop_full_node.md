@@ -3,7 +3,7 @@
 Scripts: `disk_slow_readers_stop_full_node`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `disk`.
-- **How it showed.** Promise (docs/storage.md "A full disk", docs/runbook.md "PicketDiskNearlyFull"): on a nearly full disk
+- **How it showed.** Promise (docs/design/storage.md "A full disk", docs/run/runbook.md "PicketDiskNearlyFull"): on a nearly full disk
   "reads, deletes and repeated TXNs go on". The node keeps a reserve for its own compactions, and stops only "if another program
   takes the reserve too". Steps: a node on a disk of 1000 MB is filled with small values until it answers NOSPACE. As the runbook
   says, the operator deletes data: a few keys a second. Every 10 s one client, up to four, starts an HGETALL of a hash of 100 MB,

@@ -3,7 +3,7 @@
 Scripts: `history_one_fcall_waits_twice`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `history`.
-- **How it showed.** Promise (C8; docs/commands.md, "Timeouts"): a node "waits at most 1.5 s for a chain that is in trouble".
+- **How it showed.** Promise (C8; docs/use/commands.md, "Timeouts"): a node "waits at most 1.5 s for a chain that is in trouble".
   Steps: one chain on five of six nodes, and a library. Cut the sixth node off from the other nodes. Send it one FCALL_RO.
   Expected: UNAVAILABLE within 1.5 s (2.2 s are allowed here). What comes: UNAVAILABLE after 2.8 s. The call first waits for the
   libraries, does not get them, and is then forwarded all the same, with a whole new wait for the same chain. --control sends the

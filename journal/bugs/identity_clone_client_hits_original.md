@@ -1,6 +1,6 @@
 # The clients of a copy of a cluster reached the original
 
-Scripts: `identity_clone_client_hits_original`. **Fixed as far as it can be.** The rest is an assumption in docs/promises.md.
+Scripts: `identity_clone_client_hits_original`. **Fixed as far as it can be.** The rest is an assumption in docs/use/promises.md.
 
 - **Found by** independent testing of the fixes for identity.
 - **How it showed.** A copy from disk images had one node up. A client that was given only that node erased players in the original.

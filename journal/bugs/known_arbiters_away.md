@@ -1,6 +1,6 @@
 # A chain with two live members waits for the arbiters, though every manager runs
 
-Script: `known_arbiters_away`. **Partly fixed.** The rest is a [limit](../../docs/promises.md#limits).
+Script: `known_arbiters_away`. **Partly fixed.** The rest is a [limit](../../docs/use/promises.md#limits).
 
 [Notices](../notices.md) have since undone the fix below: the managers are no arbiters, and a takeover needs most witnesses. So the first script, with seven nodes of twelve dead, fails again.
 

@@ -1,6 +1,6 @@
 # One bad bit on each node made undamaged keys unreadable for good
 
-Scripts: `known_holes_overlap`. **Partly fixed.** The rest is a [limit](../../docs/promises.md#limits).
+Scripts: `known_holes_overlap`. **Partly fixed.** The rest is a [limit](../../docs/use/promises.md#limits).
 
 - **Found by** the project's own documents, and then shown by independent testing.
 - **How it showed.** Five bits in small recent tables cost 5,000 wallets, none of whose bytes was damaged.

@@ -1,6 +1,6 @@
 # Two managers of three run, and membership stays frozen
 
-Script: `known_majority_frozen`. **No fix:** a [limit](../../docs/promises.md#limits).
+Script: `known_majority_frozen`. **No fix:** a [limit](../../docs/use/promises.md#limits).
 
 - **Found by** the project's own documents, and then shown by independent testing of `283f004`.
 - **How it showed.** One manager and three nodes of five died together, and no write was taken until an operator acted.

@@ -1,6 +1,6 @@
 # A replica that a scrub had found to differ went on serving
 
-No script: it takes bad memory or a bug. **Partly fixed.** The rest has no fix, and [the manual](../../docs/backup.md#verify) says what to do.
+No script: it takes bad memory or a bug. **Partly fixed.** The rest has no fix, and [the manual](../../docs/run/backup.md#verify) says what to do.
 
 - **Found by** the project's own documents.
 - **How it showed.** In a test that changes a value behind every checksum, the scrub only raised an alert, and a restart of the node that had found it ended that.

@@ -1,6 +1,6 @@
 # A chain is reported lost while a member that had been removed runs and has every write
 
-Scripts: `known_removed_member_no_survivor`. **No fix:** a [limit](../../docs/promises.md#limits).
+Scripts: `known_removed_member_no_survivor`. **No fix:** a [limit](../../docs/use/promises.md#limits).
 
 - **Found by** the project's own documents, and then shown by independent testing.
 - **How it showed.** A cut link cost one member its place, and it followed as a learner. The other four then lost their disks, and the chain stayed down.

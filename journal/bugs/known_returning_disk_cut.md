@@ -1,6 +1,6 @@
 # A returning disk's acknowledged writes were cut or overwritten, and status had no problem
 
-Scripts: `known_returning_disk_cut`, `known_learner_ahead_erased`, and against the first fix `core_gap_forgotten`, `core_gap_merged_away`. **Partly fixed.** The rest is a [limit](../../docs/promises.md#limits).
+Scripts: `known_returning_disk_cut`, `known_learner_ahead_erased`, and against the first fix `core_gap_forgotten`, `core_gap_merged_away`. **Partly fixed.** The rest is a [limit](../../docs/use/promises.md#limits).
 
 - **Found by** the project's own documents, and then shown by independent testing.
 - **How it showed.** A chain started again from old disks. A learner then returned with 100 later writes, or a member with one. Those were destroyed, and all was said to be well.

@@ -1,6 +1,6 @@
 # A chain forks if all its members run twice
 
-Scripts: `known_twins_fork`. **Partly fixed.** The rest is an assumption in docs/promises.md.
+Scripts: `known_twins_fork`. **Partly fixed.** The rest is an assumption in docs/use/promises.md.
 
 - **Found by** the project's own documents, which assume that a name has one process, and then shown with the script.
 - **How it showed.** All five members were cut off from the managers, and each was started again elsewhere on a copy of its folder. The chain went on from the copies, while the first five served its old values.

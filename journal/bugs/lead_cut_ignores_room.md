@@ -1,6 +1,6 @@
 # Cutting out a bad table can fill a nearly full disk
 
-Script: `lead_cut_ignores_room`. **Fixed** for tables of small keys and of request IDs. The rest is a [limit](../../docs/promises.md#limits).
+Script: `lead_cut_ignores_room`. **Fixed** for tables of small keys and of request IDs. The rest is a [limit](../../docs/use/promises.md#limits).
 
 - **Found by** reading the code. It was then shown with 600 MB of tables and 450 MB free, which is within the reserve. With the reserve intact it should take about 2 GB of tables, and that has not been run.
 - **How it showed.** The node stopped for lack of room, and did so again at each start. Its chains go on without it, and nothing is lost.

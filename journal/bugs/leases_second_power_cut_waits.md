@@ -5,7 +5,7 @@ Scripts: `leases_second_power_cut_waits`. **Fixed.**
 - **Found by** independent testing of `07516e4a`, in its part `leases`.
 - **How it showed.** Promise: with `--restart-from most` "a chain waits for three disks of five, and then three leases for the
   rest". The one stated exception is a disk whose "node was removed from the chain before a node that is still away"
-  (docs/deploy.md). Steps: five nodes, restart-from=most. All are killed, and all start. As soon as the managers have restarted
+  (docs/run/deploy.md). Steps: five nodes, restart-from=most. All are killed, and all start. As soon as the managers have restarted
   the chains, and so before those views open a lease later, all are killed again. Four start. None of them was ever removed from a
   chain. Expected: reads and writes after about four seconds (as in --control, where the second cut comes 3 s later). Comes: C3
   made every member join anew, so none counts as constant for C8, and the chains wait for the fifth node for good.

@@ -3,7 +3,7 @@
 Scripts: `maps_drained_machine_stops_lifetimes`. **Fixed.**
 
 - **Found by** a new tester of the mends to [the clocks' vote](../clock-votes.md).
-- **Promise.** A restart needs no operator, and lifetimes are refused only until most of the peers' machines run (docs/expiry.md). A rolling restart fails no request (docs/deploy.md).
+- **Promise.** A restart needs no operator, and lifetimes are refused only until most of the peers' machines run (docs/use/expiry.md). A rolling restart fails no request (docs/run/deploy.md).
 - **How it showed.** One machine of two was drained, and its nodes kept running. The other's three nodes were restarted in turn, and `status --wait` exited with 0 after each.
   Every clock was right. 35 s later every chain refused `SET EX`, and any write to a key with a deadline. Status said to start nodes, though all ran.
 - **Cause.** `voters.update` leaves out only the lost machines (6667c9c9). Clocks are heard only from chain-mates, so a drained machine is a silent voter even while it runs.

@@ -3,7 +3,7 @@
 Scripts: `maps_minority_jump_outlasts_outage`. **Fixed.**
 
 - **Found by** a new tester of the mends to [the clocks' vote](../clock-votes.md).
-- **Promise.** Up to half of the clocks are outvoted, and a restart needs no operator, however long the cluster was down (docs/expiry.md, Wrong clocks).
+- **Promise.** Up to half of the clocks are outvoted, and a restart needs no operator, however long the cluster was down (docs/use/expiry.md, Wrong clocks).
 - **How it showed.** Two machines of five were off, and two others jumped two hours ahead. All stopped, and all five started with clocks that agreed on 90 minutes later.
   Every node then waited for `picket clock accept`. Rentals stayed an hour past their end, and refused writes.
 - **Cause.** 343fb1c5 changed only `Status.NeedsOperator`, which the simulator and one line of the log read. `updateMemo` still goes by the jump's size, and writes `clock-jump.json` with no majority.

@@ -3,7 +3,7 @@
 Scripts: `maps_small_skew_lets_jump_delete`. **Fixed.**
 
 - **Found by** a new tester of the mends to [the clocks' vote](../clock-votes.md).
-- **Promise.** If most clocks jump ahead by over an hour, the time is in doubt, and nothing is deleted early (docs/expiry.md, Wrong clocks).
+- **Promise.** If most clocks jump ahead by over an hour, the time is in doubt, and nothing is deleted early (docs/use/expiry.md, Wrong clocks).
 - **How it showed.** One machine of two was 3 s ahead, and the cluster was restarted. Later all clocks were two days ahead for 8 s, while every node ran.
   All 100 rentals of a day were deleted, and no doubt was raised. Four machines that were 0, 0, 3 and 6 s ahead lost them too.
 - **Cause.** `begin` trusts no time unless the median is pinned to one lease, so such a node has no belief for as long as the skew lasts, and only a belief can see a jump.

@@ -3,7 +3,7 @@
 Scripts: `mirror_creep_ends_lock_early`. **Fixed.**
 
 - **Found by** a new tester of the third fix to [clocks that go wrong together](clocks_wrong_together.md).
-- **Promise.** "A wrong clock makes a deadline late, and not early" (docs/expiry.md). Here every clock is right from before the key is set.
+- **Promise.** "A wrong clock makes a deadline late, and not early" (docs/use/expiry.md). Here every clock is right from before the key is set.
 - **How it showed.** All clocks were 69 s behind, and were set right in steps of up to 9 s. Two nodes of three were then restarted in order. The head's `TIME` was 8.8 s behind theirs,
   and status had no problem. `SET lock first NX EX 8` was answered, the head got SIGTERM, and 0.1 s later a second client had the lock.
   In one run with no restart, a further step of 2 s ended a lock of 24 s after 13.2 s (22.0 s on `07516e4a`), and a write found a key 5 s past its deadline.

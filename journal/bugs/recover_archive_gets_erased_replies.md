@@ -3,7 +3,7 @@
 Scripts: `recover_archive_gets_erased_replies`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `recover`.
-- **How it showed.** Promise (docs/backup.md): a backup holds "nothing that was erased before it began". docs/erasing.md: TAGERASE
+- **How it showed.** Promise (docs/run/backup.md): a backup holds "nothing that was erased before it began". docs/run/erasing.md: TAGERASE
   removes "the stored replies of every TXN", and the data has gone from archives "when you delete those that began before the
   erasure". Rule X3. Steps: a TXN with a UUIDv7 replies with the player's address. The player is erased. A new archive is started,
   and has nothing of the player. The chain is then split. No fault. Expected: the archive still has nothing of the player. What

@@ -3,7 +3,7 @@
 Scripts: `recover_backup_in_split_has_erased`. **Fixed,** but for [rows that a chain holds and does not serve](recover_backup_after_split_has_erased.md).
 
 - **Found by** independent testing of `07516e4a`, in its part `recover`.
-- **How it showed.** Promise (docs/backup.md): a backup holds "nothing that was erased before it began". docs/erasing.md: the data
+- **How it showed.** Promise (docs/run/backup.md): a backup holds "nothing that was erased before it began". docs/run/erasing.md: the data
   has gone from backups "when you delete those that began before the erasure". Steps: one chain with 30 MB is split, at
   --copy-rate=2MiB, so the copy takes some seconds. Once the player's rows have been copied, TAGERASE erases the player. Only then
   `picket backup` begins, and exits 0. No fault. Expected: no file of the backup has the player's e-mail address. What comes: the

@@ -3,7 +3,7 @@
 Scripts: `recover_merge_expires_fresh_ids`. **Fixed,** from format 10.
 
 - **Found by** independent testing of `07516e4a`, in its part `recover`.
-- **How it showed.** So does a merge. Promise (docs/backup.md): after a restore, "a request ID that the backup knew gets its first
+- **How it showed.** So does a merge. Promise (docs/run/backup.md): after a restore, "a request ID that the backup knew gets its first
   reply". Promise 5: a repeat gets the first reply, and a UUIDv7 is refused only after request-retention (24 h). Steps: Bob in
   chain 1 buys something with a UUIDv7. Chain 0 is lost and restored, and Bob's repeat still gets its reply. A backup is taken,
   and restored into one chain. The old cluster's chains are merged too. Expected: the repeat gets its first reply in both. What

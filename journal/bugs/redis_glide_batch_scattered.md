@@ -1,6 +1,6 @@
 # valkey-glide scatters a batch once a node has gone
 
-Script: `redis_glide_batch_scattered`. **A limit** of that library ([what to use](../../docs/pipelines.md#client-libraries)).
+Script: `redis_glide_batch_scattered`. **A limit** of that library ([what to use](../../docs/use/pipelines.md#client-libraries)).
 
 - **Found by** independent testing of `96b4ed3`.
 - **How it showed.** Amid planned restarts, the non-atomic batch `SET k 1; SET k 2; GET k` succeeded, but read an older value or left 1. Atomic batches were never wrong. The tester saw stale reads with Redis Cluster 7.0 too.

@@ -1,6 +1,6 @@
 # ioredis sends refused commands again to nodes at random
 
-Script: `redis_ioredis_retries_scattered`. **Fixed** for refusals. The rest is **a limit** of that library ([what to use](../../docs/pipelines.md#client-libraries)).
+Script: `redis_ioredis_retries_scattered`. **Fixed** for refusals. The rest is **a limit** of that library ([what to use](../../docs/use/pipelines.md#client-libraries)).
 
 - **Found by** independent testing of `96b4ed3`.
 - **How it showed.** `Promise.all([set(k, 1), set(k, 2), get(k)])` succeeded across a short outage, but read an older value or left 1. `pipeline()`, `multi()` and `enableAutoPipelining` were never wrong.

@@ -3,7 +3,7 @@
 Scripts: `relic_paid_seller_listed_unpaid`. **Fixed.**
 
 - **Found by** a new tester of the fixes, in the part on restores and sales.
-- **Promise.** K21, and `docs/backup.md`: only "the parts that no other chain has are listed as `UNPAID`".
+- **Promise.** K21, and `docs/run/backup.md`: only "the parts that no other chain has are listed as `UNPAID`".
 - **How it showed.** The buyer's chain was restored with `--partial` while the seller's disks were not mounted. The seller's part "is unpaid", and "Make each under a new ID".
   The disks came back, and after that step the seller had 540 for a sale of 270. A later line calls the list incomplete, but not that one of its lines may be false.
 - **Cause.** `e2283dfd`. `listUnpaid` sets `Unsure` from `Unlisted` alone, and not from `AlsoLost`. If the seller's chain is only down, the line has its doubt.

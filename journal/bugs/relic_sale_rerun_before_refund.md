@@ -3,7 +3,7 @@
 Scripts: `relic_sale_rerun_before_refund`. **Fixed.**
 
 - **Found by** a new tester of the fixes, in the part on restores and sales.
-- **Promise.** K23: transfers up to the restored time "are finished, once". The new rule B11 allows the listing, but `docs/backup.md` does not.
+- **Promise.** K23: transfers up to the restored time "are finished, once". The new rule B11 allows the listing, but `docs/run/backup.md` does not.
 - **How it showed.** One chain was lost. At the archive's end, a sale within it waited for a sword that another pending transfer held; then it was done, with a royalty for another chain.
   After the restore it says `DONE`, buyer and seller both have the sword, and the seller has no pay. It is listed as an undone away half, so it is not silent.
 - **Cause.** `e2283dfd`. `rehearse` and `rerunAwayHalves` (`backup/sales.go`) come before every settlement, though the restore knows of the refund and pays it a moment later.

@@ -3,8 +3,8 @@
 Scripts: `scripts_long_script_spins_in_doubt`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `scripts`.
-- **How it showed.** Promise (docs/scripts.md): while the time is in doubt, a script that needs a deadline gets UNAVAILABLE. A
-  request for a chain in trouble is held at most 1.5 s (docs/commands.md, Connections). Steps: a player has a pass that lasts a
+- **How it showed.** Promise (docs/use/scripts.md): while the time is in doubt, a script that needs a deadline gets UNAVAILABLE. A
+  request for a chain in trouble is held at most 1.5 s (docs/use/commands.md, Connections). Steps: a player has a pass that lasts a
   day. Two of three nodes die, and the survivor restarts, so it doubts its clock. A script sums a table of 20,000 scores (under a
   tenth of the steps allowed), and then reads the pass, which has the tag of its declared key. Expected: UNAVAILABLE at once.
   Comes: no reply for as long as the doubt lasts, while the head runs the script over and over on a whole core. --control sums 100

@@ -3,7 +3,7 @@
 Scripts: `scripts_short_script_unseats_node`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `scripts`.
-- **How it showed.** Promise (docs/architecture.md, Threads; docs/commands.md, Limits): no request delays another chain's leases,
+- **How it showed.** Promise (docs/design/architecture.md, Threads; docs/use/commands.md, Limits): no request delays another chain's leases,
   and during a long write "reads and other chains go on". Steps: 400,000 players join a lobby, which is a set, and all but one
   leave. The cluster rests. A script then looks at the lobby 300 times (about 20,000 of its 5 million steps). There is no fault.
   Expected: the script is answered, and no view changes. Comes: the head runs it under its lock, each look passes over all the

@@ -3,7 +3,7 @@
 Scripts: `strain_export_made_whole_in_memory`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `strain`.
-- **How it showed.** Promise (docs/erasing.md; docs/commands.md, Connections; docs/deploy.md): TAGEXPORT takes a tag of any size;
+- **How it showed.** Promise (docs/run/erasing.md; docs/use/commands.md, Connections; docs/run/deploy.md): TAGEXPORT takes a tag of any size;
   a read of over 1 MiB is streamed; a node takes its --cache and at most about 1 GB more. Steps: a tag has 100 saves of 1 MB.
   Thirty clients each send one TAGEXPORT, and read it at full speed. Expected: the node, with a cache of 64 MiB, stays under 1.1
   GB (the script allows 1.5). What comes: each export's first try does not stop when it has outgrown its room. It makes the whole

@@ -3,7 +3,7 @@
 Scripts: `strain_k26_one_user_holds_up_all`. **Fixed** for scripts at one node. The rest is open, and has no script.
 
 - **Found by** independent testing of `07516e4a`, in its part `strain`.
-- **How it showed.** Promise (docs/commands.md, Overload): a client that asks for more than its share is read more slowly, so
+- **How it showed.** Promise (docs/use/commands.md, Overload): a client that asks for more than its share is read more slowly, so
   others go on. Steps: 100 connections loop on an EVAL_RO that runs until its steps are used up. Another client GETs a save of 200
   KB at the same node. Expected: the GET takes under 1.5 s. What comes: it waits behind all of them, since they share one queue
   for four piece makers. --control sends the same flood to another node, which runs on the same cores.

@@ -3,7 +3,7 @@
 Scripts: `strain_k69_unions_outside_budget`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `strain`.
-- **How it showed.** Promise (docs/commands.md, Connections; docs/deploy.md): 680 MiB for all requests and replies, and a node
+- **How it showed.** Promise (docs/use/commands.md, Connections; docs/run/deploy.md): 680 MiB for all requests and replies, and a node
   takes its --cache and at most about 1 GB more. Steps: 200 clients ask for a ZUNION of 73,000 members with scores (--pick: an
   SRANDMEMBER), several times over, and read at 300 KB a second. Expected: the node's live heap, as its admin port gives it after
   a collection, stays under 680 MiB. What comes: each of up to 157 streams keeps its result, over 5 MB, and claims 260 KiB. Only

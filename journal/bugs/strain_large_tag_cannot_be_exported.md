@@ -3,7 +3,7 @@
 Scripts: `strain_large_tag_cannot_be_exported`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `strain`.
-- **How it showed.** Promise (docs/erasing.md): TAGEXPORT shows all of a tag, at any size while the keys' names take at most 4
+- **How it showed.** Promise (docs/run/erasing.md): TAGEXPORT shows all of a tag, at any size while the keys' names take at most 4
   MiB. Steps: a tag gets 220,000 keys of 300 bytes, whose names take under 4 MiB. On the idle, healthy cluster, TAGEXPORT is tried
   five times. Expected: the export, or an ERR that names a limit. What comes: "UNAVAILABLE the chain did not answer the read in
   time". --saves has 700 keys of 1 MB instead. --control has 20,000 small keys.

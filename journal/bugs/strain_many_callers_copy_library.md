@@ -3,7 +3,7 @@
 Scripts: `strain_many_callers_copy_library`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `strain`.
-- **How it showed.** Promise (docs/commands.md, Connections; docs/deploy.md): 10,000 clients; 680 MiB for all requests and
+- **How it showed.** Promise (docs/use/commands.md, Connections; docs/run/deploy.md): 10,000 clients; 680 MiB for all requests and
   replies; a node takes its --cache and at most about 1 GB more. Steps: a library of 200 KB is loaded. Each of 1,000 clients sends
   TXNs of ten FCALLs, one at a time, each of 500 bytes. Expected: the node, with a cache of 64 MiB, stays under 1.1 GB (the script
   allows 1.5). What comes: each request grows to 2 MB once it has been read, and no budget covers that. 10,000 clients with a

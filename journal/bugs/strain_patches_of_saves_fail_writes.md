@@ -3,7 +3,7 @@
 Scripts: `strain_patches_of_saves_fail_writes`. **Fixed,** at the second attempt.
 
 - **Found by** independent testing of `07516e4a`, in its part `strain`.
-- **How it showed.** Promise (docs/commands.md, Overload; docs/runbook.md, PicketRequestsFailing): load alone causes no error; a
+- **How it showed.** Promise (docs/use/commands.md, Overload; docs/run/runbook.md, PicketRequestsFailing): load alone causes no error; a
   client that asks for more than its share is read more slowly, and never refused. Steps: 300 clients each patch one byte of their
   own save of 1 MB with SETRANGE, one request at a time, for 3 s. The data is in memory. Another client buys with INCR. Expected:
   no error. What comes: many patches, and at times the bystander's writes, get INDOUBT. The write window counts a request's own

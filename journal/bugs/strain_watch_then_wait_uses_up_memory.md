@@ -3,7 +3,7 @@
 Scripts: `strain_watch_then_wait_uses_up_memory`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `strain`.
-- **How it showed.** Promise (docs/commands.md, Connections; docs/deploy.md): 680 MiB for all requests and replies, a client that
+- **How it showed.** Promise (docs/use/commands.md, Connections; docs/run/deploy.md): 680 MiB for all requests and replies, a client that
   holds memory and does nothing is closed after 30 s, and a node takes its --cache and at most about 1 GB more. Steps: each of 500
   clients sends a WATCH of 3,500 long keys, which is within the limits, and then waits in XREAD BLOCK 0. Expected: the node, with
   a cache of 64 MiB, stays under 1.1 GB (the script allows 1.5), by making clients wait, closing or refusing them. What comes:

@@ -3,7 +3,7 @@
 Scripts: `studio_drop_claims_get_held`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `studio`.
-- **How it showed.** Promise (docs/transfers.md, A drop): "Make either the player or the drop the home of all claims. Then no
+- **How it showed.** Promise (docs/use/transfers.md, A drop): "Make either the player or the drop the home of all claims. Then no
   claim gets HELD, and exactly the stock is sold." Steps: 100 players each try to buy an offer that is gone, and then claim one of
   100 crowns. A node of the market's chain, which has neither the players nor the drop, is paused, so their coins are away until
   it has been failed over, in about a second. Expected: 100 crowns are sold. Comes: most claims get HELD, since the drop's away

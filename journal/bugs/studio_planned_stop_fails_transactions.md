@@ -4,8 +4,8 @@ Scripts: `studio_planned_stop_fails_transactions`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `studio`.
 - **How it showed.** It never answers a WATCH with MOVED, nor a pipelined MULTI on a pool's connection, so the library keeps its
-  old map. Promises: on SIGTERM "the Go client and go-redis fail no request" (docs/deploy.md, Restart or upgrade); "in a node's
-  last three seconds, those connections get MOVED for every command, and the others get it now and then" (docs/commands.md,
+  old map. Promises: on SIGTERM "the Go client and go-redis fail no request" (docs/run/deploy.md, Restart or upgrade); "in a node's
+  last three seconds, those connections get MOVED for every command, and the others get it now and then" (docs/use/commands.md,
   Connections). Steps: three busy go-redis cluster clients have default options. One uses Watch, as the shop's Equip does, one
   TxPipelined, and one Pipelined. One node of five gets SIGTERM, and is away for five seconds. A raw connection that has sent
   CLUSTER SLOTS sends it WATCH to EXEC meanwhile. Expected: no request fails. Comes: every transaction on the slots that it headed

@@ -3,7 +3,7 @@
 Scripts: `tenants_k25_refusal_shows_value`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `tenants`.
-- **How it showed.** Promise (docs/commands.md, TXN): a refusal leaves out the key and the value for a user who may not read them.
+- **How it showed.** Promise (docs/use/commands.md, TXN): a refusal leaves out the key and the value for a user who may not read them.
   Steps: `clerk` may use OUTCOME and the feed, but no command that reads a hash. A hash is written before the clerk's feed cursor.
   The shop's REQUIRE on it is then refused. Expected: the clerk sees the refusal without the value. Comes: both OUTCOME and the
   feed give it the value. --control has the shop's REQUIRE hold, so that there is no refusal.

@@ -3,7 +3,7 @@
 Scripts: `trace_inherited_time_lacks_spread`. **Fixed.**
 
 - **Found by** a new tester of the mends to clocks, scripts' time and erasing.
-- **Promise.** With up to half of the clocks wrong by any amount, a deadline is never over two leases early (docs/expiry.md).
+- **Promise.** With up to half of the clocks wrong by any amount, a deadline is never over two leases early (docs/use/expiry.md).
 - **How it showed.** Two machines of four were 9 s behind at a start, and later jumped two days back. n1, whose clock is right, was restarted. Its `TIME` was then 9 s behind the others'.
   Locks of 12 s were taken, and the wrong clocks set right. 4 of 16 locks went to a second holder within 5 s.
 - **Cause.** By reading: while n1 is away its peers doubt, so `Tell` gives their earliest time. `inherit` trusts that with no spread, and `follow` adds one only if the clocks that jumped are a few seconds apart.

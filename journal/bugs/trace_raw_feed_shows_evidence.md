@@ -3,7 +3,7 @@
 Scripts: `trace_raw_feed_shows_evidence`. **Fixed.**
 
 - **Found by** a new tester of the mends to clocks, scripts' time and erasing.
-- **Promise.** The feed's outcomes leave out a refusal's key and value unless the user may send every read (docs/commands.md, TXN).
+- **Promise.** The feed's outcomes leave out a refusal's key and value unless the user may send every read (docs/use/commands.md, TXN).
 - **How it showed.** A user with `%R~* +picket|feed +@connection`, whose `HGET` gets `NOPERM`, added `RAW`, and got a value that was written before its cursor. It is minor, since that user sees every new value in the feed.
 - **Cause.** `PageFor` cuts only the outcomes. `RAW` goes by key patterns alone, and its effects have the whole receipt.
 - **Runs.** `ced8ee35` failed 2 of 2, and the control held. `07516e4a` fails too.

@@ -3,7 +3,7 @@
 Scripts: `trace_spread_is_not_inherited`. **Fixed.**
 
 - **Found by** a new tester of the mends to clocks, scripts' time and erasing.
-- **Promise.** Up to half of the clocks are outvoted, and a node that starts takes its time from its peers (docs/expiry.md).
+- **Promise.** Up to half of the clocks are outvoted, and a node that starts takes its time from its peers (docs/use/expiry.md).
 - **How it showed.** One machine of two was 3 s ahead at a start. Later it jumped two days ahead, and was outvoted. One node of the right machine was restarted.
   40 s later its `TIME` was two days ahead, though its three peers' was right. Its chains refused `TTL`, and gave scripts the time two days ahead: 4 of 16 chains in one run, and 12 in the other.
 - **Cause.** By reading: `Tell` (d804e997) gives no trusted time while a belief has a spread and no doubt. The newcomer inherits nothing, and sees a tie.

@@ -3,7 +3,7 @@
 Scripts: `trace_spread_refuses_locks`. **Open.**
 
 - **Found by** a new tester of the mends to clocks, scripts' time and erasing.
-- **Promise.** Up to half of the clocks are outvoted, and a restart needs no operator (docs/expiry.md). The manual says that keys then go late, but has refusals only after a jump, or with no majority.
+- **Promise.** Up to half of the clocks are outvoted, and a restart needs no operator (docs/use/expiry.md). The manual says that keys then go late, but has refusals only after a jump, or with no majority.
 - **How it showed.** Two machines of four were 3 s ahead, and the cluster was restarted. 35 s later, with every node up, `SET lock me NX PX 1000` got `UNAVAILABLE` in 157 of 210 tries.
   The lock was taken 3 times in 12 s, and not 12. No answer was wrong.
 - **Cause.** By reading: the spread is a `Doubt.Span` for as long as the skew lasts, and every deadline passes through it. A write that sees one there gets `ErrMayBeDue`.

@@ -3,7 +3,7 @@
 Scripts: `trace_tied_clocks_give_script_wrong_time`. **Fixed.**
 
 - **Found by** a new tester of the mends to clocks, scripts' time and erasing.
-- **Promise.** Up to half of the clocks are outvoted (docs/expiry.md). While the time is in doubt, a script that needs it gets `UNAVAILABLE` (docs/scripts.md).
+- **Promise.** Up to half of the clocks are outvoted (docs/use/expiry.md). While the time is in doubt, a script that needs it gets `UNAVAILABLE` (docs/use/scripts.md).
 - **How it showed.** Two machines of four were two days ahead, and the cluster was restarted. 35 s later every chain gave scripts a `TIME` two days ahead, even under a head with a right clock.
   A script deleted 16 of 16 rentals that had a day left. So it did with three machines, of which one was off and one wrong.
 - **Cause.** By reading: with no belief, `publish` takes the latest clock, and turns `Contested` into `Firm` after `SettleTime`. `timeOfDay` (command/scripthost.go)

@@ -3,7 +3,7 @@
 Scripts: `trace_unpurged_member_replays_erased`. **Fixed.**
 
 - **Found by** a new tester of the mends to clocks, scripts' time and erasing.
-- **Promise.** "A replica that missed a purge comes back by a full copy" (docs/erasing.md).
+- **Promise.** "A replica that missed a purge comes back by a full copy" (docs/run/erasing.md).
 - **How it showed.** n3 stopped. A player was written and erased, n2 stopped, and n1 was purged. n2 returned, and its log and blob files no longer had the player.
   Then n3 returned, and wrote the player, which it had never had, to its log and a blob file. The purge had exited with 1, as it does for absent nodes.
 - **Cause.** By reading: the mark of 12eb3eaa is only on the nodes that ran the purge. A copy does not bring it along, but the returning node's feed has the old entries, and it is the tail from which the next learner fetches.

@@ -3,7 +3,7 @@
 Scripts: `trades_erased_name_outlives_restart`. **Fixed.**
 
 - **Found by** independent testing of `07516e4a`, in its part `trades`.
-- **How it showed.** Promise (docs/erasing.md, What stays): only "a few keys' names in Pebble's manifest and its mirror" stay,
+- **How it showed.** Promise (docs/run/erasing.md, What stays): only "a few keys' names in Pebble's manifest and its mirror" stay,
   "until the node next starts". Steps: a player with a large set is written, and reaches the tables at a planned restart. The
   player is erased, `picket purge` succeeds, and every node is restarted. All files but the feed's are searched. Expected:
   nothing. Comes: the manifest before the present one, which is kept, has both. In the control the nodes start twice more.

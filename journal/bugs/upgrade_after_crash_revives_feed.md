@@ -13,7 +13,7 @@
 
 ## The other three ways
 
-Each still stands, and docs/erasing.md states it beside the time that it bounds. None has a fix that keeps the other promises.
+Each still stands, and docs/run/erasing.md states it beside the time that it bounds. None has a fix that keeps the other promises.
 
 - **The feed ages only while nodes run.** No disk can tell an outage from a clock that is ahead, and the second must not empty the feed. [The design](../feed-age.md) has the proofs.
 - **Without a purge, files have no bound.** A purge rewrites every file of every node. To run one unasked would be a new feature, with that load.

@@ -9,7 +9,7 @@ import (
 
 const (
 	longestRental = 4 * time.Second
-	// clockBound is how far a chain's time may be from the true one, by docs/expiry.md.
+	// clockBound is how far a chain's time may be from the true one, by docs/use/expiry.md.
 	clockBound = 2 * lease
 )
 

@@ -7,7 +7,7 @@ import (
 	"strconv"
 )
 
-// model is what docs/commands.md says that one account's commands do. It keeps
+// model is what docs/use/commands.md says that one account's commands do. It keeps
 // every version: version n is the state after the first n writes.
 type model struct {
 	keys map[string]map[string][]cell // a string is a key with the one field ""

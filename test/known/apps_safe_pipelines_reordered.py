@@ -1,4 +1,4 @@
-"""Pipelines that docs/pipelines.md calls safe run out of order with no fault. Each sends SET k 5, an increment and GET k, 100 times.
+"""Pipelines that docs/use/pipelines.md calls safe run out of order with no fault. Each sends SET k 5, an increment and GET k, 100 times.
 
 Control: no reads from replicas, and ioredis's other spelling of the same TXN."""
 import json, os, subprocess

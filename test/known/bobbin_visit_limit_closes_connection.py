@@ -1,4 +1,4 @@
-"""Promise (docs/commands.md, Limits): going over a limit is an ERR that names it.
+"""Promise (docs/use/commands.md, Limits): going over a limit is an ERR that names it.
 Steps: MULTI, an MGET of 1.5 MB, 130 LCSs that are each within their limit, EXEC. There is no script.
 Expected: an error that names the limit. Comes: the connection closes. --control leaves the MGET out."""
 from lib import CONTROL, Cluster, run, say

@@ -1,4 +1,4 @@
-"""Limit (docs/multi.md): phpredis's cluster client sends a WATCH to another node if the slot's master is down, and the EXEC to that master.
+"""Limit (docs/use/multi.md): phpredis's cluster client sends a WATCH to another node if the slot's master is down, and the EXEC to that master.
 Steps: a RedisCluster has its map. The wallet's head is killed. The client watches and reads a wallet of 1,000. The node comes back,
 another client spends 300, and the first sends MULTI, SET 900 and EXEC.
 Expected: the EXEC is aborted. Comes: the wallet has 900.

@@ -1,6 +1,6 @@
 """While the chain of slot 0 is down, whole chains refuse function calls.
 
-Promise (docs/promises.md): "Whole chains serve reads and writes".
+Promise (docs/use/promises.md): "Whole chains serve reads and writes".
 Steps: two chains are on separate nodes, and a function has been called on the second. All members of the first are killed.
 Expected: the second serves that call, as it does a SET. --control kills nothing.
 """

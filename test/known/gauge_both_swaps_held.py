@@ -1,6 +1,6 @@
 """Of two swaps that block each other, neither is done, if a member of one of their chains dies meanwhile.
 
-docs/transfers.md: "The away half waits up to 15 s, which outlasts a failover ... so of two swaps that block each other, the older is done."
+docs/use/transfers.md: "The away half waits up to 15 s, which outlasts a failover ... so of two swaps that block each other, the older is done."
 The younger gives way, but its refusal must commit in the older's home chain, which is failing over. The older gives up after half a second.
 --control kills nobody.
 """

@@ -1,6 +1,6 @@
 """Between regions, a transfer that waits for held goods takes far longer than 15 s, though both of its chains take writes.
 
-docs/promises.md, promise 6: "It ends once all its chains take writes, or up to 15 s later if it waits for goods that another holds."
+docs/use/promises.md, promise 6: "It ends once all its chains take writes, or up to 15 s later if it waits for goods that another holds."
 The courier counts at most 125 ms of each try toward the wait, and a try between regions takes a trip and a lap.
 --control has round trips of 2 ms.
 """

@@ -1,6 +1,6 @@
 """The last unit of a drop is held by a claimant who cannot pay, and whose chain is paused for 18 s. A player who can pay
 claims it from their own home. That claim waits only 15 s, and ends in HELD. The unit then comes back, unsold.
-That is a limit of docs/promises.md.
+That is a limit of docs/use/promises.md.
 In the control nothing is paused."""
 from lib import *
 

@@ -1,6 +1,6 @@
 """With restart-from=most, the power fails while a write is in flight. Every node's folder is copied, whole and current, to a new disk.
 The head's copy is ready last. Nothing that was acknowledged is missing, yet its start halts the chain for reads and writes.
-Promise: docs/deploy.md, Stop everything: "Start them in any order". In --control the nodes keep their folders."""
+Promise: docs/run/deploy.md, Stop everything: "Start them in any order". In --control the nodes keep their folders."""
 import subprocess, time
 from lib import CONTROL, Cluster, encode, run, say
 from known_common import NODES, insist, roll_back, settle

@@ -1,4 +1,4 @@
-"""Promise (docs/deploy.md, Restart or upgrade): on SIGTERM "the Go client and go-redis fail no request".
+"""Promise (docs/run/deploy.md, Restart or upgrade): on SIGTERM "the Go client and go-redis fail no request".
 Steps: 8 go-redis cluster clients have default options, and each calls Watch twice a second, on keys of all chains. One node of five
 gets SIGTERM, and is away for 15 s. All chains take writes.
 Expected: no call fails. Comes: "connection refused" for that node's slots, for as long as it is away.

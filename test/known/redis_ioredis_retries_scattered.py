@@ -1,4 +1,4 @@
-"""A limit of ioredis (docs/commands.md, "Client libraries"). It has sent SET 1, SET 2, GET of one key in one tick, on one connection, and that node is killed.
+"""A limit of ioredis (docs/use/commands.md, "Client libraries"). It has sent SET 1, SET 2, GET of one key in one tick, on one connection, and that node is killed.
 It sends each again to a node that it picks at random, and all of those forward them. All succeed, out of order.
 In the control no node is killed. Needs test/clients/node_modules."""
 from lib import *

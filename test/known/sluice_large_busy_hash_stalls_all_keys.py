@@ -1,6 +1,6 @@
 """While the fields of one large hash run out, a follower falls ever further behind on every key.
 
-Promise (docs/import.md): it "copies every key, and then every change".
+Promise (docs/run/import.md): it "copies every key, and then every change".
 Steps: a hash in Valkey has 50,000 fields that run out 1 ms apart. Meanwhile a client changes another key three times.
 Expected: each change arrives, and the follower exits with 0. What comes: a change takes over 8 s, and it exits with 1.
 --control: the same fields are spread over 500 hashes.

@@ -1,6 +1,6 @@
 """Writes fail, also on another chain, while one chain takes large values over slow links.
 
-Promise (docs/protocol.md, W7): "Load is no reason to refuse."
+Promise (docs/design/protocol.md, W7): "Load is no reason to refuse."
 Steps: each node may send 100 Mbit/s. Eight clients write 1 MB values to one chain for 14 s, and one writes a byte to another.
 Expected: every write succeeds. What comes: INDOUBT and UNAVAILABLE, and one head after another steps aside.
 --control: the links carry 1,000 Mbit/s.

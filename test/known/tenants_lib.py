@@ -1,4 +1,4 @@
-"""A cluster with a users file, as docs/security.md sets one up, for the tenants_* scripts. Each user's password is its name."""
+"""A cluster with a users file, as docs/run/security.md sets one up, for the tenants_* scripts. Each user's password is its name."""
 import os, signal, subprocess
 from lib import Cluster, Conn, ENV, until
 

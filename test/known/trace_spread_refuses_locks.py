@@ -1,5 +1,5 @@
 """Two machines of four are 3 s ahead, and the cluster is restarted. A client then takes a lock of one second, over and over, for 12 s.
-Promise: docs/expiry.md, Wrong clocks: up to half of the clocks are outvoted, and a restart needs no operator. --control has no skew."""
+Promise: docs/use/expiry.md, Wrong clocks: up to half of the clocks are outvoted, and a restart needs no operator. --control has no skew."""
 import collections, time
 from lib import CONTROL, MANAGERS, now, run, say, until
 from trades_lib import boot, machines

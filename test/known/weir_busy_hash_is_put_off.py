@@ -1,6 +1,6 @@
 """A follower brings no change of a hash, and gives no verdict, for as long as that hash's fields keep running out.
 
-Promise (docs/import.md): it "copies every key, and then every change".
+Promise (docs/run/import.md): it "copies every key, and then every change".
 Steps: a hash in Valkey has `coins`, and fields that run out GAP (10) ms apart for 40 s. Meanwhile a client changes `coins` three times.
 Expected: each change arrives, and the follower exits with 0. What comes: none arrives, and it exits with 1.
 --control: the deadlines are an hour away.

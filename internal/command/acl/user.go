@@ -1,4 +1,4 @@
-// Package acl has Redis's rules for which keys and commands a user may use. It does no I/O. docs/security.md describes the rules.
+// Package acl has Redis's rules for which keys and commands a user may use. It does no I/O. docs/run/security.md describes the rules.
 package acl
 
 import (

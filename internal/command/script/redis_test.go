@@ -174,7 +174,7 @@ func (a *author) program() string {
 	a.variables = []string{"a", "b", "c"}
 	return `local log, kept, fuel, t = {}, {}, 20, {get = function(self, x) return x, self.x end}
 		local function id(...) return ... end
-		local function n(x) return type(x) == 'number' and x + 0 or x and 1 or 0 end -- The sum makes -0 into 0: see docs/scripts.md.
+		local function n(x) return type(x) == 'number' and x + 0 or x and 1 or 0 end -- The sum makes -0 into 0: see docs/use/scripts.md.
 		local function note(...) log[#log + 1] = S(...) end
 		local function more() fuel = fuel - 1 return fuel > 0 end
 		local function keep(f) kept[#kept + 1] = f end

@@ -4,7 +4,7 @@
 // A drill is a short script over a run. The run starts the cluster and the
 // traffic before the script, and afterwards mends every fault, waits for the
 // repair, and checks the record of every client. The script adds the claims
-// that only its faults can test. docs/drills.md lists them.
+// that only its faults can test. docs/design/drills.md lists them.
 //
 // Scripts are written in the words of processes.go, links.go, disks.go and mend.go,
 // which cause and end faults, and of await.go and expect.go, which watch what follows.

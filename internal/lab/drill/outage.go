@@ -21,7 +21,7 @@ const (
 )
 
 // outage is a time without a manager majority. Its claims are the table at the
-// end of docs/protocol.md.
+// end of docs/design/protocol.md.
 type outage struct {
 	*run
 	title  string

@@ -18,7 +18,7 @@ import (
 )
 
 // Scale measures what a large cluster costs at rest, and how soon it gets over its faults. It holds
-// the cluster to the promises, and only prints the times: docs/scaling.md has their targets.
+// the cluster to the promises, and only prints the times: docs/run/scaling.md has their targets.
 type Scale struct {
 	Nodes    int
 	HalfTold int      // chains, at the moment

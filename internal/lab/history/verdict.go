@@ -16,7 +16,7 @@ const (
 	Frozen       Promise = "Without a manager majority membership is frozen, and writes resume after it"
 	AtMostOnce   Promise = "A request ID is applied at most once"
 	Conserved    Promise = "A transfer takes effect on both sides once, or on neither"
-	// Recovers and Tested are not in docs/promises.md, but no drill passes without them.
+	// Recovers and Tested are not in docs/use/promises.md, but no drill passes without them.
 	Recovers Promise = "The cluster rides out the faults and repairs itself"
 	Tested   Promise = "The test did what it set out to"
 )

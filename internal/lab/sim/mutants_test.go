@@ -1,7 +1,7 @@
 package sim
 
 // edit is a replacement in a file under internal/. The edits of one name together
-// break a rule of docs/protocol.md.
+// break a rule of docs/design/protocol.md.
 type edit struct{ rule, file, from, to string }
 
 var edits = []edit{

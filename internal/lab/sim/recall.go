@@ -118,7 +118,7 @@ func (g *group) checkClaim(v *voter, claim notes.Note) {
 	}
 }
 
-// checkFloor is M3. It excuses only the limit that docs/promises.md states: some acceptor
+// checkFloor is M3. It excuses only the limit that docs/use/promises.md states: some acceptor
 // has lost the note, and most witnesses have an older one, or none has it. Or no other manager has it, all
 // of them have answered (unless there are no witnesses to ask), and no witness that answered knew better.
 func (g *group) checkFloor(v *voter) {
@@ -239,7 +239,7 @@ func (g *group) checkMap(n *node, s *plan.State) {
 }
 
 // reusesView reports whether a leader that has forgotten is about to give a view's number to another.
-// checkPlan has seen that no node told it better, so this is the limit that docs/promises.md states.
+// checkPlan has seen that no node told it better, so this is the limit that docs/use/promises.md states.
 // No check could hold afterwards, and so the simulator keeps such a batch from committing.
 func (g *group) reusesView(next *plan.State) bool {
 	for id, was := range g.manager.state.Chains {

@@ -2,7 +2,7 @@
 // of faulty networks, disks and clocks, and checks the store's promises.
 //
 // A run has one goroutine and one source of randomness, so its seed replays it
-// exactly. docs/simulator.md says what is modelled and what is not.
+// exactly. docs/design/simulator.md says what is modelled and what is not.
 package sim
 
 import (

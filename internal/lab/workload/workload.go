@@ -2,7 +2,7 @@
 // wallets and inventories, buy items and save games. It measures how a store
 // carries that traffic, and checks every answer against what it has sent.
 //
-// A run is Load, then Drive or Search, then Check. docs/benchmarks.md describes
+// A run is Load, then Drive or Search, then Check. docs/run/benchmarks.md describes
 // the traffic and the figures.
 package workload
 

@@ -1,5 +1,5 @@
 // Package format numbers all that processes send each other and keep in their folders, with one
-// level for the whole cluster (rules U1 to U4 of docs/protocol.md).
+// level for the whole cluster (rules U1 to U4 of docs/design/protocol.md).
 //
 // To change a format in a way that an earlier release could misread, raise Known.Newest. Write the new form only while
 // view.Settings.Format has reached that level. Always read both forms, and tell them apart by their bytes: processes hear
@@ -53,7 +53,7 @@ func (r Range) From(marked Level) Range { return Range{max(r.Oldest, marked), r.
 
 // stepFromOlder tells an operator how to leave a level that is below Known.Oldest.
 const stepFromOlder = "either stop every manager and node, and start them all on the newer release, " +
-	"or first run `picket upgrade` on release e1856781 (docs/deploy.md)"
+	"or first run `picket upgrade` on release e1856781 (docs/run/deploy.md)"
 
 // WithStep puts that step into a refusal of Meet from an earlier release, which cannot name the release to go by.
 func WithStep(refusal string) string {

@@ -1,4 +1,4 @@
-// Package courier finishes what a TRANSFER has begun, by rules T2 to T6 of docs/protocol.md.
+// Package courier finishes what a TRANSFER has begun, by rules T2 to T6 of docs/design/protocol.md.
 // Package command says what each stage does to the state. This one makes the stages happen.
 //
 // A Queue decides what to deliver next, with no I/O, so the simulator runs it too. A Courier does the sending.

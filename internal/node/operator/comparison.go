@@ -31,7 +31,7 @@ func (c Comparison) Problem() string {
 	most, odd := c.Groups[0], c.outvoted()
 	if len(odd) == 0 {
 		return fmt.Sprintf("chain %d: at entry %d its replicas fall into groups %v, and none is a majority. "+
-			"Wipe nothing: copy each node's data folder aside, and read from each replica to see which is right (docs/backup.md)",
+			"Wipe nothing: copy each node's data folder aside, and read from each replica to see which is right (docs/run/backup.md)",
 			c.Chain, c.Seq, c.Groups)
 	}
 	// Other chains may name other nodes, and those together may be all that yet another has.

@@ -1,4 +1,4 @@
-// Package arbiter is rule L6 of docs/protocol.md: the part that a witness
+// Package arbiter is rule L6 of docs/design/protocol.md: the part that a witness
 // plays in keeping a chain readable while some of its members are silent.
 //
 // A silent member may be dead, or it may be on the far side of a partition, where the

@@ -1,5 +1,5 @@
 // Package chain is one replica of one chain: the V, L, W, E, R and C rules of
-// docs/protocol.md.
+// docs/design/protocol.md.
 //
 // It does no I/O and reads no clock. Each method of Replica is an event, with
 // the time at which it happened, and whatever must follow goes out through the

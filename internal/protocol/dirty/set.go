@@ -1,4 +1,4 @@
-// Package dirty tells a read whether its key may have a write in flight: rule R1 of docs/protocol.md.
+// Package dirty tells a read whether its key may have a write in flight: rule R1 of docs/design/protocol.md.
 package dirty
 
 import (

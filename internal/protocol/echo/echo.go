@@ -1,4 +1,4 @@
-// Package echo tells a node whether it is late beside its peers (rule A1 of docs/protocol-managers.md).
+// Package echo tells a node whether it is late beside its peers (rule A1 of docs/design/protocol-managers.md).
 //
 // A node judges only itself, so a sick one can never have another taken out. It times its own syncs, its own timers,
 // and an echo to each peer. The echoes also carry those figures, which gives each node its peers' as a yardstick.

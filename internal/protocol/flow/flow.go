@@ -1,4 +1,4 @@
-// Package flow is the arithmetic of one member's entries and marks in one view: rules V4, W2 and W3 of docs/protocol.md.
+// Package flow is the arithmetic of one member's entries and marks in one view: rules V4, W2 and W3 of docs/design/protocol.md.
 //
 // The view's shape says who feeds a member with entries, and whose marks it gathers:
 //

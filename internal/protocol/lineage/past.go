@@ -1,5 +1,5 @@
 // Package lineage decides whether a copy of a chain may be cut, dropped or overwritten, or must wait: rules C5, C7 and D4
-// of docs/protocol.md. It does no I/O, so a running replica, the mender of a damaged log and the simulator share it.
+// of docs/design/protocol.md. It does no I/O, so a running replica, the mender of a damaged log and the simulator share it.
 //
 // It all rests on one fact. Positions rank by view and then by number, and unless a gap parts them, a log
 // that ranks at least as high as a committed entry has that entry, and all before it.

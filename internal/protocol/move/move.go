@@ -1,4 +1,4 @@
-// Package move has the steps by which a range of slots goes from one chain to another: rules S1 to S10 of docs/protocol.md.
+// Package move has the steps by which a range of slots goes from one chain to another: rules S1 to S10 of docs/design/protocol.md.
 //
 //	target:  Begin ─ Install ... ─────── Ready ─────────── Acquire ─┐
 //	source:                      Freeze ─┴─────── Release ─┘        ├─ the managers end the move ─ Settle ─ Drop ...

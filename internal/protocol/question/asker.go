@@ -1,5 +1,5 @@
 // Package question keeps count of a member's questions to its tail, and of the tail's answers: rules R2, R3 and R6 of
-// docs/protocol.md. It sends nothing. Each side's times are on its own clock.
+// docs/design/protocol.md. It sends nothing. Each side's times are on its own clock.
 package question
 
 import (

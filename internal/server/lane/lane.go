@@ -1,5 +1,5 @@
 // Package lane makes one connection's commands on one slot take effect in the order in which they were sent
-// (rules P1 to P5 of docs/protocol.md). It has no clock, no I/O and no goroutines: its driver tells it what has
+// (rules P1 to P5 of docs/design/protocol.md). It has no clock, no I/O and no goroutines: its driver tells it what has
 // happened, and asks it what to do.
 //
 // Calls start in order and end in order, but many may be under way at once:

@@ -1,5 +1,5 @@
 // Package backup is the commands' side of `picket backup`, `archive`, `restore`, `verify` and `purge`.
-// Package operator is the node's. docs/backup.md describes them for operators.
+// Package operator is the node's. docs/run/backup.md describes them for operators.
 package backup
 
 import "github.com/tallow-arcade/picket/internal/node/operator"

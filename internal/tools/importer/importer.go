@@ -1,5 +1,5 @@
 // Package importer copies keys, with their deadlines, into Picket: from a running Redis or Redis Cluster, once or for as long
-// as it is written to, or from the lines of an export. It is an ordinary client of both sides. docs/import.md is its guide.
+// as it is written to, or from the lines of an export. It is an ordinary client of both sides. docs/run/import.md is its guide.
 package importer
 
 import (

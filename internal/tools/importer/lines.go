@@ -143,7 +143,7 @@ type assembly struct {
 }
 
 var (
-	errForm         = errors.New("is not in a form that an export has: see docs/import.md")
+	errForm         = errors.New("is not in a form that an export has: see docs/run/import.md")
 	errContradicted = errors.New("contradicts another line, as when two exports have been joined")
 )
 
