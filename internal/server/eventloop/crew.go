@@ -38,14 +38,18 @@ func newCrew() crew { return crew{cores: runtime.GOMAXPROCS(0), size: 1} }
 // noteIdle says that a worker has had nothing to do until now.
 func (c *crew) noteIdle(now time.Duration) { c.helpAt = now + helpAfter }
 
-// noteWork follows each run of a task.
-func (c *crew) noteWork(now, took time.Duration) {
+// noteWork follows each run of a task. If that ends a window, it returns how many workers were busy on average.
+func (c *crew) noteWork(now, took time.Duration) (busy float64, ended bool) {
 	c.worked += took
-	if window := now - c.windowStart; window >= crewWindow {
-		c.cores = runtime.GOMAXPROCS(0)
-		c.resize(float64(c.worked) / float64(window))
-		c.windowStart, c.worked = now, 0
+	window := now - c.windowStart
+	if window < crewWindow {
+		return 0, false
 	}
+	busy = float64(c.worked) / float64(window)
+	c.cores = runtime.GOMAXPROCS(0)
+	c.resize(busy)
+	c.windowStart, c.worked = now, 0
+	return busy, true
 }
 
 // resize is given how many workers were busy on average.

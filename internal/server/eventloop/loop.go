@@ -346,7 +346,9 @@ func (l *Loop) run(t *Task) role {
 	as := t.role
 	l.ready.charge(t, l.now-t.started)
 	if as != detached {
-		l.crew.noteWork(l.now, l.now-t.started)
+		if busy, ended := l.crew.noteWork(l.now, l.now-t.started); ended {
+			l.pace.NoteLoad(busy)
+		}
 	}
 	l.pace.NoteRequests(t.requests)
 	t.requests, t.waitsForBeat = 0, t.patient

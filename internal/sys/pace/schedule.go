@@ -3,9 +3,13 @@ package pace
 import "time"
 
 const (
-	// LongestBeat is how long a client's input may wait to be read. One of 1.25 ms or more saves a few percent
-	// of the CPU at the peak, and takes the reads' p99 past 5 ms (journal/schedule.md).
+	// LongestBeat is how long a client's input may wait to be read on a node with long turns. One of 1.25 ms or more saves
+	// a few percent of the CPU at the peak, and takes the reads' p99 past 5 ms (journal/schedule.md).
 	LongestBeat = 625 * time.Microsecond
+	// A node whose turns take under shortTurns of a core has that time to spare, and skips every other beat until they take over longTurns.
+	shortTurns, longTurns = 0.4, 0.5
+	// loadOver is about how many of NoteLoad's figures the load remembers.
+	loadOver = 8
 	// The writes are taken to be one caller's after loneAfter with never two entries in a sync.
 	loneAfter = 250 * time.Millisecond
 )
@@ -30,6 +34,8 @@ type Schedule struct {
 	reads       cadence
 	writes      Governor
 	sharedAt    time.Duration // when a sync last had several entries
+	load        float64       // in cores
+	skips       bool          // every other beat
 
 	inRounds  bool
 	stage     stage
@@ -60,6 +66,12 @@ func NewSchedule(round time.Duration) Schedule {
 // NoteRequests counts requests of the clients that may wait for a beat.
 func (s *Schedule) NoteRequests(count int) { s.reads.requests += count }
 
+// NoteLoad says how many cores the turns have lately kept busy.
+func (s *Schedule) NoteLoad(cores float64) {
+	s.load += (cores - s.load) / loadOver
+	s.skips = s.load < shortTurns || s.skips && s.load <= longTurns
+}
+
 // NoteWrites counts entries that have been synced. If it returns true, a sync's beat is still to come.
 func (s *Schedule) NoteWrites(now time.Duration, count int) (inRounds bool) {
 	if count > 1 {
@@ -86,10 +98,16 @@ func (s *Schedule) Beat(now time.Duration) (beat, sync bool) {
 	if s.stage == inTurn || now < s.next {
 		return false, false
 	}
+	sync = s.inRounds && s.advanceRound(now)
 	s.next = now - now%s.beat + s.beat // A late beat does not put off the next.
-	if !s.inRounds {
-		return true, false
+	if s.maySkip(s.next) {
+		s.next += s.beat
 	}
+	return true, sync
+}
+
+// advanceRound reports whether the log's sync begins with this beat.
+func (s *Schedule) advanceRound(now time.Duration) (sync bool) {
 	round := now - now%s.round
 	if s.stage == exchanged && (round != s.thisRound || now-round >= s.round/3) {
 		s.stage, sync = synced, true
@@ -98,12 +116,21 @@ func (s *Schedule) Beat(now time.Duration) (beat, sync bool) {
 	if s.inRounds && round != s.thisRound {
 		s.stage, s.thisRound = inTurn, round
 	}
-	return true, sync
+	return sync
 }
+
+// maySkip never leaves out a beat of the round's exchange or sync, so nodes that skip keep in step with those that do not.
+func (s *Schedule) maySkip(beat time.Duration) bool {
+	ofRound := s.inRounds && (beat%s.round == 0 || beat%s.round == s.syncAt())
+	return s.skips && s.reads.on && beat/s.beat%2 == 1 && !ofRound
+}
+
+// syncAt is how far into a round its sync begins.
+func (s *Schedule) syncAt() time.Duration { return (s.round/3 + s.beat - 1) / s.beat * s.beat }
 
 func (s *Schedule) follow(now time.Duration) {
 	s.reads.advance(now)
-	if s.next > now+s.beat { // The clock has stepped back.
+	if s.next > now+2*s.beat { // The clock has stepped back.
 		s.next = now
 	}
 }
@@ -123,9 +150,9 @@ func (s *Schedule) Rest(now time.Duration) time.Duration {
 	switch {
 	case s.reads.on || s.stage == inTurn || !s.inRounds:
 	case s.stage == exchanged: // No client waits for the beats before the sync's.
-		next = max(next, s.thisRound+(s.round/3+s.beat-1)/s.beat*s.beat)
+		next = max(next, s.thisRound+s.syncAt())
 	default:
 		next = max(next, s.thisRound+s.round)
 	}
-	return min(next-now, max(s.round, s.beat))
+	return min(next-now, max(s.round, 2*s.beat))
 }
