@@ -35,6 +35,7 @@ type RequestReader struct {
 	forWords                        [len(wordClasses)]*wait.Claim
 	opening                         *wait.Claim
 	parsed                          *wait.Claim // one of forWords, if the latest request holds it
+	mayClaim                        bool        // Fill's claims are looked at only then: among many connections, each is a miss of the cache
 	stall                           *stallTimer
 	least, most                     int       // the bytes that the present request may come to
 	movedAt                         time.Time // when it last grew by Small bytes
@@ -70,12 +71,10 @@ func (r *RequestReader) Join(budget *Budget, conn net.Conn, wake func()) {
 func (r *RequestReader) Close() {
 	if r.budget != nil {
 		r.stall.Stop()
-		r.request.Release()
-		r.opening.Release()
+		r.endClaims()
 		for _, claim := range r.forWords {
 			claim.Release()
 		}
-		r.endTransaction()
 		r.budget.readers.Add(-1)
 	}
 }
@@ -100,18 +99,20 @@ func (r *RequestReader) Fill() error {
 	} else {
 		size = min(size, r.most)
 	}
-	large := before >= Small || before >= free && r.Retained == 0 && r.least >= Small
-	if !large {
-		r.request.Release() // An earlier request's claim ends only now, when its connection has room for the next.
-		r.endTransaction()
-	}
-	// A large request waits its turn without an opening. That may take minutes, and shorter ones need the openings.
-	if before < free || large {
-		r.opening.Release()
-	}
 	if before < free {
+		if r.mayClaim {
+			r.endClaims() // An earlier request's claim ends only now, when its connection has room for the next.
+		}
 		r.movedAt = time.Time{}
 		return r.fill(min(size, free), free)
+	}
+	r.mayClaim = true
+	large := before >= Small || r.Retained == 0 && r.least >= Small
+	if large { // It waits its turn without an opening. That may take minutes, and shorter ones need the openings.
+		r.opening.Release()
+	} else {
+		r.request.Release()
+		r.endTransaction()
 	}
 	if !large && !r.opening.Cover(Small) || large && !r.claimMemory() {
 		r.Pause()
@@ -167,9 +168,15 @@ func (r *RequestReader) Rest() {
 		r.stall.StartIfShort(r.movedAt)
 		return
 	}
+	r.endClaims()
+}
+
+// endClaims gives up what Fill has claimed.
+func (r *RequestReader) endClaims() {
 	r.request.Release()
 	r.opening.Release()
 	r.endTransaction()
+	r.mayClaim = false
 }
 
 func (r *RequestReader) endTransaction() {
