@@ -204,3 +204,39 @@ func TestWithoutRoundsWritesNeverWait(t *testing.T) {
 		t.Errorf("there were %d exchanges and %d syncs", len(l.exchanges), len(l.syncs))
 	}
 }
+
+func TestShortTurnsSkipBeatsButKeepTheRound(t *testing.T) {
+	const round, syncAt = 8 * LongestBeat, 3 * LongestBeat
+	s, now := NewSchedule(round), someDay
+	for _, c := range []struct {
+		load  float64
+		beats int // in a round
+	}{{0.2, 5}, {0.45, 5}, {0.7, 8}, {0.45, 8}, {0.3, 5}} {
+		for range 10 * loadOver {
+			s.NoteLoad(c.load)
+		}
+		var beats, exchanges, syncs int
+		// Only the last 100 rounds count. They come between two trials.
+		for end := now + 3*time.Second - now%time.Second + 700*time.Millisecond; now < end; now += max(s.Rest(now), 1) {
+			beat, sync := s.Beat(now)
+			s.NoteRequests(100 * int(max(s.Rest(now), 0)/LongestBeat))
+			s.NoteWrites(now, 10*int(max(s.Rest(now), 0)/LongestBeat))
+			exchange := s.Exchange(now, false)
+			if now < end-100*round {
+				continue
+			}
+			if beat {
+				beats++
+			}
+			if exchange && now%round == 0 {
+				exchanges++
+			}
+			if sync && now%round == syncAt {
+				syncs++
+			}
+		}
+		if beats != 100*c.beats || exchanges != 100 || syncs != 100 {
+			t.Errorf("at a load of %v, 100 rounds had %d beats, and %d exchanges and %d syncs on time", c.load, beats, exchanges, syncs)
+		}
+	}
+}
