@@ -102,8 +102,37 @@ These ran on real processes that shared four cores, with their data in memory. E
 
 ## What stands in the way
 
-- **The loop's work.** Once it is under half a core at the peak, try `LongestBeat` at 1.25 and 1.67 ms again. That is one constant.
+- **The loop's work.** Once it is under 0.4 of a core at the peak, it will [skip beats](#skipping-beats-while-turns-are-short) there too.
 - **One owner with no locks was not built.** The loop now runs the writes, the peers' frames, the syncs' events and the applies, so one thread does them all while it is under 80% busy.
   At the peak it is not, and a lone owner [has lost three times](lone-leader.md) when it was saturated. So the mailbox, the crew, the count of threads and the intervals all stay.
 - **A lone write** took 1.67, 1.51 and 1.55 ms against 1.64, 1.70 and 1.57 for 5061dc5b. In memory, on a busy machine, it took 0.7 against 1.2. So it waits for the two syncs on five logs of one disk, and not for hops.
 - **Go's scheduler** made half of a node's 3,100 sleeps a second at 300,000 operations a second: the watchdog's timer, starting the log's goroutine, and the monitor thread.
+
+## Skipping beats while turns are short
+
+A node whose loop takes under 0.4 of a core skips every other beat, until that passes 0.5. It never skips the exchange's beat or the sync's, so a round has five beats in place of eight, and nodes that differ stay in step.
+**The peak does not gain,** since its loop takes 0.7 to 1 core.
+
+| Measured: `many-players` at 100,000 a second, all on four busy cores, three runs each in turn | Thousands per CPU second | Median read | Read p99 | Median write |
+|---|---|---|---|---|
+| Every beat | 66.4, 69.8, 66.7 | 0.83, 0.81, 0.84 | 6.0, 4.4, 6.7 | 8.1, 7.9, 8.1 |
+| Skipping | 69.1, 71.9, 72.8 | 1.12, 1.09, 1.08 | 5.2, 5.4, 4.5 | 8.2, 8.1, 8.1 |
+
+Those p99s are the crowded cores'. Reasoned: a beat of 1.25 ms gave 4.4 to 5.2 ms at the peak, and these turns are at most two thirds as long.
+
+## System calls that carry nothing (measured)
+
+This is one node of five, at 150,000 operations a second in all, on four shared cores with its data in memory, before beats were skipped. It switched threads 18 times a round.
+
+| | In a round of 5 ms | Share of the CPU | |
+|---|--:|--:|---|
+| Reading and writing sockets | 25 and 27 | 14% for those in the loop | |
+| `epoll_pwait` | 37, of which 24 found nothing | 1.7% | Dropping the poll before each sleep would save 7 of them, or about 0.2% (reasoned) |
+| `clock_gettime`, for the lease's clock | 39 | 1.1% | Go offers no way to the vDSO for that clock |
+| `ppoll` | 7 | 3.5% | Half end with input. `epoll_pwait2` would merge it with the next poll, but not spare the sleep |
+| `futex`, and the monitor's `nanosleep` | 7 and 2.5 | 5% with Go's scheduler | |
+
+So the empty calls are many and cheap, and none was removed. What costs is each packet and each sleep, and only a longer beat makes those fewer.
+
+With 1,000 connections, a packet each way for every request is a third of the CPU. Four claims that each read of a socket looked at, all out of the cache, were 1.9% of that profile, and are now skipped.
+In turn that gave 24,500, 24,000 and 26,300 operations per CPU second against 24,200, 24,700 and 24,500, which is within the noise. **The aim of 1.6 times `e1856781` is still missed.**
