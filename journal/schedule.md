@@ -118,7 +118,15 @@ A node whose loop takes under 0.4 of a core skips every other beat, until that p
 | Every beat | 66.4, 69.8, 66.7 | 0.83, 0.81, 0.84 | 6.0, 4.4, 6.7 | 8.1, 7.9, 8.1 |
 | Skipping | 69.1, 71.9, 72.8 | 1.12, 1.09, 1.08 | 5.2, 5.4, 4.5 | 8.2, 8.1, 8.1 |
 
-Those p99s are the crowded cores'. Reasoned: a beat of 1.25 ms gave 4.4 to 5.2 ms at the peak, and these turns are at most two thirds as long.
+Those p99s are the crowded cores'. These runs had 300,000 players at 200,000 a second, in turn on a virtual machine of 32 cores whose host was busy. The second build is a4e8176f with this change alone.
+
+| | Thousands per CPU second | Median read | Read p99 | Write p99 | Slowest bare sync | Waited for the host, s |
+|---|---|---|---|---|---|---|
+| a4e8176f | 41.8, 46.2, 49.9 | 1.15, 1.30, 1.18 | 4.0, 5.6, 4.3 | 35, 74, 43 | 59, 117, 51 | 21, 39, 165 |
+| Skipping | 59.6, **40.9**, 56.2 | 1.34, **3.10**, 1.34 | 3.7, **14.0**, 3.5 | **380, 252**, 30 | 147, 237, 31 | 6, 170, 9 |
+
+The two good runs had the quieter host, so they overstate the gain. They do show that the reads' limit holds. The writes' p99 followed the disk's stalls.
+Each build's run that waited longest for the host changed views, over 200 times. Every ledger was correct.
 
 ## System calls that carry nothing (measured)
 
