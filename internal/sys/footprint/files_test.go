@@ -8,6 +8,9 @@ func TestTheSharesOfFilesLeaveSomeOver(t *testing.T) {
 	} {
 		shares := shareFiles(c.files, c.asked)
 		left := c.files - shares.Clients - 2*shares.Tables - 2*shares.Strangers
+		if shares.Tables+shares.Directory+shares.Blobs > c.files/4*13/16 {
+			t.Errorf("%+v: %+v gives the store too many", c, shares)
+		}
 		if shares.Clients != c.clients || left < c.files/16 {
 			t.Errorf("%+v: %+v leaves %d", c, shares, left)
 		}
