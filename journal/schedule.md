@@ -118,7 +118,8 @@ A node whose loop takes under 0.4 of a core skips every other beat, until that p
 | Every beat | 66.4, 69.8, 66.7 | 0.83, 0.81, 0.84 | 6.0, 4.4, 6.7 | 8.1, 7.9, 8.1 |
 | Skipping | 69.1, 71.9, 72.8 | 1.12, 1.09, 1.08 | 5.2, 5.4, 4.5 | 8.2, 8.1, 8.1 |
 
-Those p99s are the crowded cores'. These runs had 300,000 players at 200,000 a second, in turn on a virtual machine of 32 cores whose host was busy. The second build is a4e8176f with this change alone.
+Those p99s are the crowded cores'. Merged with the other work of its day, it had read p99s of 18.0, 7.4 and 5.4 ms there, against 4.6 and 4.1 without either, so on crowded cores it may cost more.
+These runs had 300,000 players at 200,000 a second, in turn on a virtual machine of 32 cores whose host was busy. The second build is a4e8176f with this change alone.
 
 | | Thousands per CPU second | Median read | Read p99 | Write p99 | Slowest bare sync | Waited for the host, s |
 |---|---|---|---|---|---|---|
