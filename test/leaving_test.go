@@ -20,9 +20,8 @@ import (
 )
 
 // go-redis does not send a write again after INDOUBT, and `picket bench` counts every request that fails.
-// So each change of view has to end within W7's 1.3 s, beside the load and the copies, and that takes cores to spare.
 //
-//ci:cores 6
+//ci:long
 func TestALeavingNodeSendsItsClientsElsewhere(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 6})

@@ -183,15 +183,11 @@ func (r *run) keepPausing(victim *cluster.Process) {
 
 var alike = Drill{
 	Name:    "alike",
-	Summary: "All cores are busy, then all disks stall together, and then all are slow. No node steps aside",
+	Summary: "All disks stall together, then all are slow, and then all cores are busy. No node steps aside",
 	rate:    4000,
 	script: func(r *run) {
 		r.wait(learnsPace)
 		began := history.Now()
-		all, _ := r.cores()
-		stop := r.crowd(all, all.Count())
-		r.sleep(4)
-		stop()
 		for _, lasts := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 800 * time.Millisecond} {
 			r.holdSyncs(r.nodes(), lasts)
 			r.wait(lasts + time.Second)
@@ -201,6 +197,13 @@ var alike = Drill{
 		slowed := history.Now()
 		r.sleep(6)
 		r.figure("A probe's write takes", "%v, against %v at first (medians)", r.medianWrite(slowed, history.Now()), r.medianWrite(r.timeline.start, began))
+		// This comes last, since it raises the nodes' limits (A1) and would excuse them from the stalls.
+		r.setDisks(r.nodes(), fault.Disk{})
+		r.event(cure, "every disk is quick again")
+		all, _ := r.cores()
+		stop := r.crowd(all, all.Count())
+		r.sleep(4)
+		stop()
 		removals := slices.DeleteFunc(r.removalsSince(began), func(each removal) bool { return r.hostExplains(each.at) })
 		r.claim(history.Recovers, "nodes that are slow together keep their places").Case(len(removals) == 0, "%v", removals)
 	},

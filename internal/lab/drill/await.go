@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
-	"github.com/tallow-arcade/picket/internal/lab/history"
 	"github.com/tallow-arcade/picket/internal/net/control"
-	"github.com/tallow-arcade/picket/internal/protocol/plan"
 )
 
 // leases converts lease periods to time. Scripts count in them, so that they work with any --lease.
@@ -67,19 +65,9 @@ func (r *run) awaitRemoval(gone ...*cluster.Process) *control.Status {
 // awaitEven is settle for a script that must know the order of every chain.
 func (r *run) awaitEven() {
 	r.settle()
-	isEven := func(s *control.Status) bool {
+	r.await("nothing to be left to even out", func(s *control.Status) bool {
 		return s.Even && !slices.ContainsFunc(s.Nodes, func(n control.NodeStatus) bool { return !n.Up })
-	}
-	// A host may make a node late, and nothing may then be evened out for a minute (A8). That is no hang, once.
-	const restsFor = 60 // leases
-	isResting := func() bool {
-		return slices.ContainsFunc(r.removalsSince(history.Now().Add(-r.leases(restsFor))), func(each removal) bool { return each.fault == plan.Slow })
-	}
-	if !isEven(r.await("nothing to be left to even out", func(s *control.Status) bool { return isEven(s) || isResting() })) {
-		r.note("a node has been late, so evening out rests")
-		r.await("the rest to end", func(s *control.Status) bool { return isEven(s) || !isResting() })
-		r.await("nothing to be left to even out", isEven)
-	}
+	})
 	r.note("nothing is left to even out")
 }
 
