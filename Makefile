@@ -53,7 +53,7 @@ MISSING = $(strip \
 	$(shell /usr/bin/python3 -c 'import redis' 2>/dev/null || echo python3-redis) \
 	$(shell /usr/bin/python3 -c 'import pyflakes' 2>/dev/null || echo python3-pyflakes) \
 	$(shell /usr/bin/python3 -c 'import mypy' 2>/dev/null || echo python3-mypy) \
-	$(shell /usr/bin/python3 -c 'import pip, setuptools, wheel' 2>/dev/null || echo python3-pip python3-setuptools python3-wheel) \
+	$(shell /usr/bin/python3 -c 'import setuptools, wheel, pip' 2>/dev/null || echo python3-pip python3-setuptools python3-wheel) \
 	$(shell command -v shellcheck >/dev/null || echo shellcheck) \
 	$(shell command -v npm >/dev/null || echo npm))
 
