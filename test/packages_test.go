@@ -286,7 +286,7 @@ func TestPackagesJudgeEachReply(t *testing.T) {
 	}
 	packages := installPackages(t)
 	for _, language := range languages {
-		args := []string{nodeThatRepliesByID(t)}
+		args := []string{nodesThatReplyByID(t, 1)}
 		for _, verdict := range verdicts {
 			args = append(args, verdict[0])
 		}
@@ -296,21 +296,33 @@ func TestPackagesJudgeEachReply(t *testing.T) {
 				t.Errorf("after %q, %s said %q, want %q", verdict[0], language, said[i], verdict[1])
 			}
 		}
+		// ioredis takes the request to another node, and fails it with the reply to its own greeting.
+		if said := packages.run(t, language, "package_verdicts", nodesThatReplyByID(t, 4), "lock out"); said != "InDoubt\n" {
+			t.Errorf("after a lost reply and a change of password, %s said %q, want InDoubt", language, said)
+		}
 	}
 }
 
-// nodeThatRepliesByID takes a transfer's request ID for the replies to its attempts, with | between them.
-// It repeats the last, as a client that has stalled may make further attempts.
-func nodeThatRepliesByID(t *testing.T) (addr string) {
-	door, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	t.Cleanup(func() { door.Close() })
+// nodesThatReplyByID take a transfer's request ID for the replies to its attempts, with | between them.
+// They repeat the last, as a client that has stalled may make further attempts.
+// "lock out" ends every connection, and refuses all later ones, as a change of password does.
+func nodesThatReplyByID(t *testing.T, count int) (addr string) {
+	doors, slots := make([]net.Listener, count), fmt.Sprintf("*%d", count)
+	for i := range doors {
+		door, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		t.Cleanup(func() { door.Close() })
+		doors[i] = door
+		slots += fmt.Sprintf("\r\n*3\r\n:%d\r\n:%d\r\n*2\r\n+127.0.0.1\r\n:%d", i*16384/count, (i+1)*16384/count-1, door.Addr().(*net.TCPAddr).Port)
+	}
+	admitting, lockOut := context.WithCancel(t.Context())
+	t.Cleanup(lockOut)
 	var mu sync.Mutex
 	attempts := map[string]int{}
 	answer := func(words []string) string {
 		switch strings.ToUpper(strings.Join(words[:min(2, len(words))], " ")) {
 		case "CLUSTER SLOTS":
-			return fmt.Sprintf("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:%d", door.Addr().(*net.TCPAddr).Port)
+			return slots
 		case "TRANSFER {A}":
 			mu.Lock()
 			defer mu.Unlock()
@@ -326,27 +338,38 @@ func nodeThatRepliesByID(t *testing.T) (addr string) {
 	}
 	serve := func(conn net.Conn) {
 		defer conn.Close()
+		admitted := admitting.Err() == nil
+		if admitted {
+			context.AfterFunc(admitting, func() { conn.Close() })
+		}
 		for lines := bufio.NewScanner(conn); lines.Scan(); {
 			count, _ := strconv.Atoi(strings.TrimPrefix(lines.Text(), "*"))
 			var words []string
 			for len(words) < count && lines.Scan() && lines.Scan() { // A word comes after its length.
 				words = append(words, lines.Text())
 			}
-			reply := answer(words)
-			if reply == "hang up" {
+			switch reply := answer(words); {
+			case !admitted:
+				io.WriteString(conn, "-WRONGPASS the password has changed\r\n")
+			case reply == "hang up":
 				return
+			case reply == "lock out":
+				lockOut()
+			default:
+				io.WriteString(conn, reply+"\r\n")
 			}
-			io.WriteString(conn, reply+"\r\n")
 		}
 	}
-	go func() {
-		for {
-			conn, err := door.Accept()
-			if err != nil {
-				return
+	for _, door := range doors {
+		go func() {
+			for {
+				conn, err := door.Accept()
+				if err != nil {
+					return
+				}
+				go serve(conn)
 			}
-			go serve(conn)
-		}
-	}()
-	return door.Addr().String()
+		}()
+	}
+	return doors[0].Addr().String()
 }

@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import * as picket from "@tallow-arcade/picket";
 import { Cluster, Redis } from "ioredis";
 import { withPrefix } from "./node_modules/@tallow-arcade/picket/dist/prefix.js";
+import { decode } from "./node_modules/@tallow-arcade/picket/dist/words.js";
 
 const [node, ca, password, keys] = process.argv.slice(2);
 const connect = (options, redisOptions) =>
@@ -22,6 +23,7 @@ await assert.rejects(store.txn("{ts:1}", "buy", buy.slice(0, 1)), { name: "IDReu
 await assert.rejects(store.txn("{ts:1}", "dear", [["INCR", "{ts:1}:n"], ["SPEND", "{ts:1}:wallet", 2n ** 61n]]), { name: "Refused", step: 1 });
 await assert.rejects(store.outcome("{ts:1}", "dear"), { name: "Refused", step: 1 });
 assert.equal(await store.read("GET", "{ts:1}:n"), null);
+assert.deepEqual(await store.read("hgetall", "{ts:1}:bag"), ["sword", "1"]);
 await assert.rejects(store.outcome("{ts:1}", "unused"), picket.NotFound);
 
 // Text and bytes stay whole.
@@ -30,6 +32,9 @@ const [, values] = await store.txn("{ts:2}", Uint8Array.of(0, 255), [
   ["MSET", "{ts:2}a", new Uint8Array(blob), "{ts:2}b", words, "{ts:2}c", "007"], ["MGET", "{ts:2}a", "{ts:2}b", "{ts:2}c"],
 ]);
 assert.deepEqual(values, [blob, words, "007"]);
+
+// With stringNumbers, ioredis 6 gives a score as a string too.
+assert.deepEqual(decode(["1.5", "inf", "-7"]), ["1.5", "inf", -7]);
 
 // A new ID is a UUIDv7 of now.
 const [before, id, after] = [Date.now(), picket.newId(), Date.now()];

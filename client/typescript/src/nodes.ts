@@ -11,7 +11,7 @@ class Attempt extends Command {
   givenUp = false;
 
   constructor(private readonly key: Buffer, [name, ...args]: Buffer[]) {
-    super(String(name), args);
+    super(String(name).toUpperCase(), args); // ioredis reshapes the reply of hgetall, but not of HGETALL.
   }
 
   override getKeys(): Buffer[] {
@@ -25,8 +25,8 @@ class Attempt extends Command {
   }
 }
 
-/** A failure is `repeated` if the library sent the request more than once, so that an earlier copy may have been applied. */
-export type Answer = { reply: unknown } | (Failure & { repeated?: boolean });
+/** A failure is `unanswered` if a copy of the request was sent and this is not its reply, so that it may have been applied. */
+export type Answer = { reply: unknown } | (Failure & { unanswered?: boolean });
 
 export class Nodes {
   /** Why the client last failed to connect, since it was last ready. */
@@ -51,10 +51,12 @@ export class Nodes {
     try {
       return { reply: await Promise.race([this.cluster.sendCommand(attempt), silence]) };
     } catch (thrown) {
-      const { name, message } = thrown as Error;
-      const failure = name === "ReplyError" ? judge(message) : { error: attempt.sent > 0 ? new InDoubt(message) : new Unavailable(message) };
+      const { name, message, command } = thrown as Error & { command?: { name: string } };
+      const failure = name === "ReplyError" ? judge(message) : { error: new Unavailable(message) };
+      // When a new connection's login or greeting is refused, ioredis fails all that waits for it with that reply.
+      const replies = name === "ReplyError" && command?.name === attempt.name ? 1 : 0;
       if (failure.error instanceof InDoubt || failure.error instanceof Unavailable) this.#refresh();
-      return { ...failure, repeated: attempt.sent > 1 };
+      return { ...failure, unanswered: attempt.sent > replies };
     } finally {
       clearTimeout(timer);
       attempt.givenUp = true;

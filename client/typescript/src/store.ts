@@ -94,9 +94,9 @@ export class Store {
       let answer = await this.#nodes.attempt(key, words, Math.max(Math.min(waitMs, deadline - began), 100));
       if (polling && "reply" in answer && String(answer.reply) === "PENDING") answer = { error: new InDoubt(underWay) };
       if ("reply" in answer) return answer.reply;
-      const { error, settles, repeated } = answer;
+      const { error, settles, unanswered } = answer;
       const { message } = error;
-      inDoubt ||= writes && (error instanceof InDoubt || repeated === true);
+      inDoubt ||= writes && (error instanceof InDoubt || unanswered === true);
       if (![InDoubt, Unavailable].some((kind) => error instanceof kind)) {
         // That error would say that this call applied nothing.
         throw inDoubt && !settles ? new InDoubt(message, { cause: error }) : error;

@@ -47,10 +47,10 @@ export function encodeSteps(steps: readonly Step[]): Buffer[][] {
   });
 }
 
-/** Takes a reply that ioredis has not decoded, in which only an integer can be a string. */
+/** Takes a reply that ioredis has not decoded, in which only a number can be a string: an integer, or in RESP3 a score. */
 export function decode(raw: unknown): Reply {
   if (Array.isArray(raw)) return raw.map(decode);
   if (Buffer.isBuffer(raw)) return isUtf8(raw) ? raw.toString() : raw;
-  if (typeof raw === "string") return Number.isSafeInteger(Number(raw)) ? Number(raw) : BigInt(raw);
-  return raw as number | null;
+  if (typeof raw === "string" && /^-?\d+$/.test(raw)) return Number.isSafeInteger(Number(raw)) ? Number(raw) : BigInt(raw);
+  return raw as string | number | null;
 }
