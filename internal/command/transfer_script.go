@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
+	"unicode/utf8"
 
 	"github.com/tallow-arcade/picket/internal/command/acl"
 	"github.com/tallow-arcade/picket/internal/model/format"
@@ -98,8 +98,11 @@ func (x *execution) runAwayScript(l *leg) error {
 		return nil
 	}
 	text := x.err.Error()
-	if len(text) > maxScriptError {
-		text = strings.ToValidUTF8(text[:maxScriptError], "") + "..."
+	if end := maxScriptError; len(text) > end { // No byte may go from the middle, since the text has been disarmed as it stands.
+		for end > maxScriptError-utf8.UTFMax && !utf8.RuneStart(text[end]) {
+			end--
+		}
+		text = text[:end] + "..."
 	}
 	if _, found := cutEvidence([]byte(text)); found { // Only a take's refusal has evidence.
 		text = "ERR script: " + text

@@ -89,6 +89,24 @@ func TestAFailedScriptLeavesNothingAndRefundsTheHome(t *testing.T) {
 	}
 }
 
+// Clients would send the transfer again for ever, or elsewhere.
+func TestCuttingAScriptsErrorDoesNotArmIt(t *testing.T) {
+	for start, want := range map[string]string{
+		`\255MOVED\0321\32a:1`: "-\xffMOVED 1 a:1",
+		`\255UNAVAILABLE`:      "-\xffUNAVAILABLE",
+		`NOS\255CRIPT`:         "-NOS\xffCRIPT",
+		`a`:                    "-a" + strings.Repeat("é", maxScriptError/2-1) + "... ",
+	} {
+		line := "TRANSFER {a} id NOWAIT 4 EVAL return{err='" + start + "'..string.rep('é',600)} 1 {b}"
+		d := newDB(t)
+		d.want(line, "+PENDING")
+		d.finishAll()
+		if got := d.say(line); !strings.HasPrefix(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestAnAwayScriptRunsOnceWithAnyBudget(t *testing.T) {
 	d := newDB(t)
 	d.want("TRANSFER {r} pay NOWAIT 5 EVAL "+credit+";redis.call('INCR','{p}undeclared') 1 {p}coins 5 5 XADD {r}log 1-0 n 1", "+PENDING")
