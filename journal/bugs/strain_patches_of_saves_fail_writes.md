@@ -3,7 +3,7 @@
 Scripts: `strain_patches_of_saves_fail_writes`. **Fixed,** at the second attempt.
 
 - **Found by** independent testing of `07516e4a`, in its part `strain`.
-- **How it showed.** Promise (docs/commands.md, Overload; docs/runbook.md, PicketRequestsFailing): load alone causes no error; a
+- **How it showed.** Promise (docs/use/commands.md, Overload; docs/run/runbook.md, PicketRequestsFailing): load alone causes no error; a
   client that asks for more than its share is read more slowly, and never refused. Steps: 300 clients each patch one byte of their
   own save of 1 MB with SETRANGE, one request at a time, for 3 s. The data is in memory. Another client buys with INCR. Expected:
   no error. What comes: many patches, and at times the bystander's writes, get INDOUBT. The write window counts a request's own
@@ -24,5 +24,6 @@ Scripts: `strain_patches_of_saves_fail_writes`. **Fixed,** at the second attempt
 - **The fix.** The size is looked up before the write runs, in the memory of its client's own node (`Request.Rewrites`), so no run is thrown away.
   A stuck window lets such writes pass only until 8 MiB of what they did not send are under way. Whole saves pass as before.
   In two runs none of 1,086 and 1,181 patches failed, against 204 of 834, and the bystander's longest write took 0.03 s, against 2.1.
+  With 700 clients at each of three nodes, which [the first fix failed](plumb_forwarded_patches_fail.md), none of 2,100 patches of 300 saves failed, against 2,044 (one run each).
 - **What is left.** A script's patches are not charged. Nor is a patch of a value that the node has not in memory, or of a chain that it is not in, beyond its offset.
 - **Test.** `TestAPatchIsChargedForItsWholeValue`.
