@@ -52,10 +52,10 @@ func (c *caller) askNewHead() error {
 	return stillPending{}
 }
 
-// isOutcome reports whether a repeat's reply is that of a settled transfer. Each refusal names its step.
+// isOutcome reports whether a repeat's reply is that of a settled transfer. Each refusal names its step, and a script's may start with any word.
 func isOutcome(reply []byte) bool {
-	return string(reply) == "+DONE\r\n" || bytes.HasPrefix(reply, []byte("-REFUSED ")) || bytes.HasPrefix(reply, []byte("-HELD ")) ||
-		(bytes.HasPrefix(reply, []byte("-WRONGTYPE ")) || bytes.HasPrefix(reply, []byte("-ERR "))) && bytes.Contains(reply, []byte(" (TXN step "))
+	return string(reply) == "+DONE\r\n" || bytes.HasPrefix(reply, []byte("-REFUSED ")) ||
+		bytes.HasPrefix(reply, []byte("-")) && bytes.Contains(reply, []byte(" (TXN step "))
 }
 
 // awaitedPause is the longest between two tries of a delivery for which a caller may be waiting.

@@ -32,7 +32,7 @@ func (w *portableWrite) ReplaceReply(reply []byte) { w.reply = reply }
 
 func TestACallerGetsItsOutcomeFromTheNewHead(t *testing.T) {
 	for last, isOutcome := range map[string]bool{
-		"+DONE\r\n": true, "-REFUSED step 1: GIVE has too little to take\r\n": true,
+		"+DONE\r\n": true, "-REFUSED step 1: GIVE has too little to take\r\n": true, "-BANNED by a script (TXN step 1)\r\n": true,
 		"-UNAVAILABLE the chain is changing its view\r\n": false, "-IDEXPIRED too old\r\n": false,
 	} {
 		synctest.Test(t, func(t *testing.T) {
