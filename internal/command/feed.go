@@ -226,7 +226,7 @@ func (f Feed) appendEntry(out []byte, e kv.Entry) (_ []byte, any bool) {
 				requests = nil
 			}
 			for i, r := range requests {
-				requests[i].outcome, _ = cutEvidence(r.outcome)
+				requests[i].outcome = r.outcomeForOthers()
 				if !f.keys.Allow(r.tag, acl.Read) && (view.TagOf(r.tag) == nil || !f.keys.MayReadInTag(view.TagOf(r.tag))) {
 					requests[i].tag = nil // It is the home of another tenant's transfer.
 				}
@@ -249,6 +249,21 @@ func (f Feed) appendEntry(out []byte, e kv.Entry) (_ []byte, any bool) {
 		out = AppendBulk(out, by.user())
 	}
 	return out, f.raw || len(requests) > 0 || changes.count > 0
+}
+
+// outcomeForOthers is for a reader who may not see all that the request's user could. A step's error
+// may be a script's, which can quote any key, and a refund shows it beside changes to quite other keys.
+func (r request) outcomeForOthers() []byte {
+	reason, _ := cutEvidence(r.outcome)
+	stage := ""
+	if r.receipt == nil {
+		stage = undelivered
+	}
+	step := bytes.LastIndex(reason, []byte(" (TXN step "))
+	if step < 0 || bytes.HasPrefix(reason, []byte(stage+"HELD ")) { // No script can say that.
+		return reason
+	}
+	return append([]byte(stage+"REFUSED for a reason that this user may not read"), reason[step:]...)
 }
 
 // readableChanges returns the Ops that a tenant may see. whole says that it has some, and that the entry changes no other key.
@@ -319,13 +334,15 @@ func requestsIn(effects kv.Batch) (requests []request) {
 	return requests
 }
 
+const undelivered = "UNDELIVERED "
+
 // deliveryIn has words of its own for the outcome, since the settlement will show under the same ID.
 func deliveryIn(inboxed []byte) request {
 	outcome, id := unpack(inboxed)
 	if outcome.is(outcomeDone) {
 		return request{id: id, outcome: []byte("DELIVERED")}
 	}
-	return request{id: id, outcome: append([]byte("UNDELIVERED "), outcome.text...)}
+	return request{id: id, outcome: append([]byte(undelivered), outcome.text...)}
 }
 
 func (r receipt) summary() []byte {

@@ -215,6 +215,35 @@ func TestAScriptsErrorIsHiddenFromANarrowerUser(t *testing.T) {
 	}
 }
 
+func TestARefundShowsATenantsFeedNoScriptsError(t *testing.T) {
+	const secret, hidden = "hush (TXN step 2)", "REFUSED for a reason that this user may not read (TXN step 2)"
+	for _, c := range []struct{ sender, reader, want string }{
+		{"~*", "~{t1*", hidden},
+		{"~{t1* ~{t2*", "~{t1*", hidden},
+		{"~{t1* ~{t2*", "~{t1* ~{t2*", secret},
+	} {
+		d := newDB(t)
+		d.want("SET {t1}coins 5", "+OK", "SET {t2}secret hush", "+OK")
+		d.sendAs(c.sender+" +@all", "TRANSFER {t1} id NOWAIT 4 GIVE {t1}coins {t2}coins 1 4 EVAL return{err=redis.call('GET',KEYS[1])} 1 {t2}secret")
+		parcel := d.pending()[0]
+		settlement, err := parcel.Settlement(d.append(nil, parcel.Delivery(0, 0)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		refund, _ := settlement.Execute(d.state, kv.Turn{Format: d.format}, RESP2, nil)
+		keys, _ := acl.ParseKeys(c.reader)
+		if page, _ := (Feed{keys: keys}).appendEntry(nil, kv.Entry{Effects: refund}); !strings.Contains(string(page), "\n"+c.want+"\r") {
+			t.Errorf("sent by %s, and read by %s: %q", c.sender, c.reader, page)
+		}
+	}
+	held := failure(heldBack{&leg{number: 1, goods: &goods{goodsKind: goodsKindOf([]byte("give"))}}})
+	for _, r := range []request{deliveryIn(held.pack(nil)), {outcome: held.text, receipt: receipt("some")}} {
+		if got := r.outcomeForOthers(); string(got) != string(r.outcome) {
+			t.Errorf("%s is shown as %s", r.outcome, got)
+		}
+	}
+}
+
 func TestARehearsalHasAllThatAScriptMayUse(t *testing.T) {
 	d := newDB(t)
 	d.want("SET {p}open 1", "+OK", "TRANSFER {r} id NOWAIT 4 EVAL assert(redis.call('GET','{p}open')) 1 {p}coins", "+PENDING")
