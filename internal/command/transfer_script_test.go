@@ -89,6 +89,24 @@ func TestAFailedScriptLeavesNothingAndRefundsTheHome(t *testing.T) {
 	}
 }
 
+// Clients would send the transfer again for ever, or elsewhere.
+func TestCuttingAScriptsErrorDoesNotArmIt(t *testing.T) {
+	for start, want := range map[string]string{
+		`\255MOVED\0321\32a:1`: "-\xffMOVED 1 a:1",
+		`\255UNAVAILABLE`:      "-\xffUNAVAILABLE",
+		`NOS\255CRIPT`:         "-NOS\xffCRIPT",
+		`a`:                    "-a" + strings.Repeat("é", maxScriptError/2-1) + "... ",
+	} {
+		line := "TRANSFER {a} id NOWAIT 4 EVAL return{err='" + start + "'..string.rep('é',600)} 1 {b}"
+		d := newDB(t)
+		d.want(line, "+PENDING")
+		d.finishAll()
+		if got := d.say(line); !strings.HasPrefix(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestAnAwayScriptRunsOnceWithAnyBudget(t *testing.T) {
 	d := newDB(t)
 	d.want("TRANSFER {r} pay NOWAIT 5 EVAL "+credit+";redis.call('INCR','{p}undeclared') 1 {p}coins 5 5 XADD {r}log 1-0 n 1", "+PENDING")
@@ -194,6 +212,35 @@ func TestAScriptsErrorIsHiddenFromANarrowerUser(t *testing.T) {
 	}
 	if got := d.sendAs("~t1:* +@all", line); got != "-"+errHiddenRefusal.Error() {
 		t.Errorf("a tenant gets %s", got)
+	}
+}
+
+func TestARefundShowsATenantsFeedNoScriptsError(t *testing.T) {
+	const secret, hidden = "hush (TXN step 2)", "REFUSED for a reason that this user may not read (TXN step 2)"
+	for _, c := range []struct{ sender, reader, want string }{
+		{"~*", "~{t1*", hidden},
+		{"~{t1* ~{t2*", "~{t1*", hidden},
+		{"~{t1* ~{t2*", "~{t1* ~{t2*", secret},
+	} {
+		d := newDB(t)
+		d.want("SET {t1}coins 5", "+OK", "SET {t2}secret hush", "+OK")
+		d.sendAs(c.sender+" +@all", "TRANSFER {t1} id NOWAIT 4 GIVE {t1}coins {t2}coins 1 4 EVAL return{err=redis.call('GET',KEYS[1])} 1 {t2}secret")
+		parcel := d.pending()[0]
+		settlement, err := parcel.Settlement(d.append(nil, parcel.Delivery(0, 0)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		refund, _ := settlement.Execute(d.state, kv.Turn{Format: d.format}, RESP2, nil)
+		keys, _ := acl.ParseKeys(c.reader)
+		if page, _ := (Feed{keys: keys}).appendEntry(nil, kv.Entry{Effects: refund}); !strings.Contains(string(page), "\n"+c.want+"\r") {
+			t.Errorf("sent by %s, and read by %s: %q", c.sender, c.reader, page)
+		}
+	}
+	held := failure(heldBack{&leg{number: 1, goods: &goods{goodsKind: goodsKindOf([]byte("give"))}}})
+	for _, r := range []request{deliveryIn(held.pack(nil)), {outcome: held.text, receipt: receipt("some")}} {
+		if got := r.outcomeForOthers(); string(got) != string(r.outcome) {
+			t.Errorf("%s is shown as %s", r.outcome, got)
+		}
 	}
 }
 
