@@ -68,3 +68,21 @@ half-written line first, or adds an empty line if it cannot read the file. Behin
 be cut short (on Linux), and the reader must drop a last line that has no end.
 
 The 25 MB for each replica that [the manual](../docs/use/feed.md#retention) asks for are five minutes of the peak.
+
+## The finer rules
+
+[The manual](../docs/use/feed.md) has the main ones. These hold too.
+
+- `Follow` waits out any outage. A change arrives within about 20 ms on a busy chain, and 250 ms on a quiet one. A page has about 256 KiB. Readers get less than their 48 MiB a second while the log's syncs are slow.
+- An entry's user is also empty without a users file. A request's entry may also delete keys that had just run out. A request's tag is missing if it has over 768 bytes.
+- `SET` may carry `KEEPTTL`. A key goes with its last member, and an expiry is a `DEL` or an `HDEL`. `XTRIM` has the form `MAXLEN n`. A stream that is empty from the start shows as one entry and its trimming;
+  one that a restore brings back empty shows only once it gets an entry. In `SETTLED n`, the away half is 0.
+- `picket feed` prints bytes that are not UTF-8 as `{"base64": "..."}`. Its cursors hold through a power failure too, if the output is a file. `--match` keeps all erasures.
+- From an archive, a line has the `cut` that first holds it. The command fails if a time lies outside the cuts, or if the archive lacks some of the period's changes.
+  Beside the period's files it reads the list of cuts, and the later files that have an erasure.
+- `RAW` shows the chain's internal entries too, and the [effects as the log holds them](../internal/model/kv/batch.go). The log entry's view and number are in its cursor.
+- A tenant gets an entry's requests if it may read all of the entry's changes, or all that the entry's user could. It gets each `TAGERASE` of its own tags. Cursors and *entries behind* count every entry.
+- The *slot* of a page with `MOVES` is one of the chain's, for asking its members directly. An unused chain ID stays at `FIRST`, since a rebuild may yet find its chain.
+  The rows that a move copies count toward `--feed-size`.
+- A cursor's `+n` lets a chain that has given nothing yet start up to n entries later, if its first ones have gone. With `OLDEST` among saved cursors, any other chain that needs the word too gets `FELLOFF`.
+- A restored cluster is a new one, whose feed starts with the backup's rows. The default size grows for a short or damaged chain only while the disk has twice its reserve free.

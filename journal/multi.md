@@ -46,3 +46,13 @@ already has. Line *n* must say *n*. Five mutants break these rules, and the simu
 
 Until then Picket refused transactions, at `EXEC` and with an error that started with `-1`. That was for phpredis 5.3.7, which never recovered from a refused `MULTI`, and hung on a plain `EXECABORT`.
 The replies are now Redis's own, and phpredis has not been tried again.
+
+## The finer rules
+
+[The manual](../docs/use/multi.md) has the main ones. These hold too.
+
+- An `EXEC` that only reads, with no `WATCH`, is served by any replica. One that writes or watches has its reply counted toward the 8 MiB. The 4 MiB count 24 bytes more for each word.
+- An `EXEC` gets `NOPERM` if a read-only user has queued a function that now writes, and `CROSSSLOT` if its keys, the watched ones included, are in several slots.
+- A `WATCH` that fails aborts the connection's next `EXEC`, unless all of that `EXEC`'s keys are in another slot.
+- A client that leaves over 64 KiB queued is disconnected after a second if others need the memory. Hundreds of those can delay other large transactions by seconds, but nothing else.
+- An `MSET` with an odd number of words is one of the malformed commands that abort the transaction. Redis's error for a `DISCARD` after an `EXEC` would [shift phpredis's replies](bugs/ferry_phpredis_replies_shift.md).

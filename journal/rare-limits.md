@@ -37,6 +37,7 @@ hold. The rules are those of [the protocol](../docs/design/protocol.md).
   the entries of the copy's last second before a crash look like writes that were still in flight. They are then set aside in a file, which status names, and the chain goes on without them (C7).
   A chain remembers its last eight restarts from all of its disks, and up to 32 with those that did without one, or while a node is away.
   A copy from before that does not halt it. Unless a member can show that it has the same history, the whole copy is set aside.
+  A write that was in flight while its chain changed heads twice is set aside only by a disk of the view that committed it.
 - If *every* member of the current view loses its disk or comes back on an old one, the chain may restart without its newest writes. There is an alarm only if another node has copied them.
 - The *current* view is what counts for promise 1. A member that was just removed, as slow, to even out load or for a cut that has just healed, is no survivor.
   If the rest die as that view is issued, the chain waits for an operator. Its copy is kept, and an operator can [start the chain from it](../docs/run/runbook.md#start-a-chain-from-an-older-copy).
@@ -55,6 +56,10 @@ hold. The rules are those of [the protocol](../docs/design/protocol.md).
 
 These hold for what [stepping aside](stepping-aside.md#what-is-left) does not catch, and for every node before format 11.
 
+- A stall is waited out if it is under twice the other nodes' own recent delays, if two nodes of the cell are already aside, or if a chain would keep fewer than three members.
+  It is waited out for half a second more if a second sync gets past it. A node that is starved of CPU keeps its place if its peers wait for cores too, or if it uses more CPU than they do.
+- A stock client's lost request waits 200 ms to be sent again. So does a forwarded one, before Linux 6.15.
+- A replica passes a cold player's first read to the head, so one waits for up to 0.6 s if the head freezes just then.
 - A [quarantined](../docs/run/runbook.md#a-node-is-quarantined) node's chains stay a member short if no node is spare. While half of a node's peers are short of CPU, it is not quarantined for being slow.
   Nor is a sick node while a fifth of the machines are quarantined already, or while most of its peers have trouble of their own. One lossy or slow link, or a loss of under 2%, is left alone.
   With much data, a slow node holds its chains up for ten seconds before it is taken out, and for a minute if it is short of CPU. One whose slowness comes and goes more often than that stays in.
@@ -64,6 +69,10 @@ These hold for what [stepping aside](stepping-aside.md#what-is-left) does not ca
 - A planned stop holds its chains' writes for one or two commits of the managers (W5). If those take over 1.3 s together, as on a stalled disk, the writes get `UNAVAILABLE` or `INDOUBT`.
 - A read that misses the cache gets `UNAVAILABLE` if the disk serves no read at all for 1.5 s. But a read of over 64 KiB, a scan, and a write's own reads wait for the disk. Once one has waited for 30 s, the node closes its connections, and again every 30 s while the disk hangs.
   That can hold their connection's replies for longer than 1.5 s. Each such write also delays other connections, by up to 10 ms.
+
+## Restoring a lost chain
+
+- Slots that it has gained since the last cut come back as of that cut, and so do those of a split whose two chains are both lost. The restore prints that time.
 
 ## Archives of early builds
 

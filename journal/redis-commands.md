@@ -52,3 +52,29 @@ Tests send random sequences of commands, in RESP2 and RESP3, to Picket's executo
 - the digits of scores, `ZRANK ... WITHSCORE` and the commands from Valkey 9, which have tests of their own;
 - what only a cluster says: `CROSSSLOT`, and the refusals of `MOVE` and `COPY DB`;
 - what Redis leaves open, which has tests of its own: which members are picked, IDs from `XADD *`, how much `~` trims, and `KEYS`, `RANDOMKEY` and `WAIT`.
+
+## The finer rules
+
+[The manual](../docs/use/commands.md) has the main ones. These hold too.
+
+- **Refusals** quote the key and what was found as in Go, cut at 128 and 64 bytes and followed by `...`. A TXN's reply leaves that out for a user who may not read each `REQUIRE`'s keys, or run its command.
+  `OUTCOME` and the feed leave it out unless the user may send every read of every type. Under `LT`, `LE`, `GE` and `GT`, text that is no integer is an `ERR`.
+- **A repeat** may differ in its routing key, in `TXN` or `FCALL`, in the case of command names and ops, and in RESP version, though a read's reply keeps its first shape.
+  A TXN that names several tags gets `IDREUSED refused` only if none of their uses was applied. An ID that is no UUIDv7 counts toward the 8 MiB once for each tag.
+  A UUIDv7 may be in either case. A chain that leaves a node frees its IDs' room over a day, or at a purge.
+- **Limits.** Work that is undone still counts. `SUNION`, `SINTER` and `SDIFF` visit their members twice. A picked member counts 32 bytes more, so algebra on sorted sets gives about 90,000 short ones.
+  During `NOSPACE`, a TXN's deletions may stand beside `REQUIRE`s, and `TAGERASE` works only outside an `EXEC`.
+- **Sorted sets.** `REQUIRE` compares a score with an integer, or under `EQ` and `NE` with text. A score of -0 is kept as 0.
+- **`XREAD BLOCK`.** A `+` that had to wait gets all the new entries, where Valkey gives the last. A node that cannot read the stream for about 6 s says `UNAVAILABLE`, and one that is cut off may take 5 s to notice.
+  A node that stops answers `MOVED`, or `UNAVAILABLE` to a wait with `$` or `+`. After `PICKET DIRECT`, so does one that loses the stream. A change to the user ends the wait and the connection.
+  A client that closes its sending side counts as gone. A waiter has `flags=b` in `CLIENT LIST`, and its wait is no part of any latency. In a `MULTI`, a TXN or a script it does not wait.
+- **Scans.** A cursor is a number below 2^46. A page ends after about 4 MiB, or as many steps of a slow `MATCH`; otherwise a collection of up to 128 members comes in one.
+  A node that is new, has a new address, or starts on a copy of its folder, covers every chain for an hour. A tour of one replica of each master meets every key while the map stays the same.
+- **Connections.** `MOVED` comes only in a stopping node's last three seconds, and after the first it spares a client that seems to have no map. `PICKET DIRECT` still forwards the feed.
+  If a chain loses a member while a key is being written, a read of that key with many replies behind it gets `UNAVAILABLE` after 20 ms.
+  At `--max-clients` a node closes the oldest connection that has not logged in, or else says `ERR max number of clients reached`. It runs one TLS handshake at a time for every four cores.
+  A slow client's connection is closed if the rest of its reply [outgrows the disk](spools.md#the-rules).
+- **Figures.** `INFO keyspace` counts in `expires` the keys that have a field with a deadline, and beyond 10,000 estimates it and `avg_ttl`. In `commandstats`, `EVALSHA` counts as `eval`, and a transaction as one `exec`.
+  `MEMORY USAGE` samples 64 members, or up to 4,096. `CLUSTER SLOT-STATS` walks the slots' keys, and gives up after 1.5 s.
+- **The slow log's** limits grow by what the distance between regions adds. A request's time is how long its reply came after the one before it. `queued` includes earlier attempts.
+  An ID is left out if it has a hash tag in braces, or contains its key's tag of four bytes or more.

@@ -141,3 +141,30 @@ Not tried on real processes: a clock in doubt, a read-only user, a rollback afte
 A long script runs beside the replica, so leases, small reads and other chains go on. A node runs scripts of over 130,000
 steps on at most half of its cores, and any more of them wait their turn. That also bounds their memory. A read-only
 script of over 16,000 steps takes turns with the node's other large reads, such as those of over 64 KiB.
+
+## The finer rules
+
+[The manual](../docs/use/scripts.md) has the main ones. These hold too.
+
+**Limits.** A source has up to 65,536 tokens, 1,000 functions with about 5,000 constants in one, under 200 locals, and 400 chained operators.
+Calls nest about 500 deep, `pcall`s 16, and a reply's tables 32. Memory counts the strings, tables and functions that a run makes, even if they are dropped again.
+The standard library is charged for its work. A node keeps 16 MiB each of idle scripts from `SCRIPT LOAD` and from `EVAL`.
+
+**The global functions** are `assert` `error` `pcall` `xpcall` `ipairs` `pairs` `next` `select` `unpack` `type` `tonumber` `tostring` `getmetatable` `setmetatable`
+`rawget` `rawset` and `rawequal`. `cjson` has `encode`, `decode` and `null`. `redis.set_repl` takes only `REPL_ALL`.
+
+**Differences from Redis's Lua:**
+
+- `pairs` and `cjson.encode` take keys in the order that they were added. The length of a table with holes may differ too. Lua promises neither.
+- In `t[i] = f()` and `i < f()`, a local `i` is read before `f` can change it. Of two values for one key in a constructor, the last stays.
+- About one power, logarithm or angle in a thousand differs in its last bit, and `sinh`, `cosh` and `tanh` do so more often.
+- Arithmetic gives 0 where Lua gives -0. Error texts do not name variables.
+- The word `NOSCRIPT` in an error is sent as `\x4eOSCRIPT`, wherever it stands.
+
+**Other cases:**
+
+- The last three digits of `TIME` number the chain's writes within the millisecond, up to 999.
+- A script that only deletes works on a nearly full disk, but not in a TXN, which must store its reply.
+- A script cannot be the command of a `REQUIRE`. In a `MULTI`, an unknown `EVALSHA` aborts the `EXEC`, except in a repeated TXN.
+- A repeated TXN gets its first reply even if no node has its script.
+- Cluster clients send `FUNCTION LOAD` and `DELETE` to every master. So each node accepts once a `LOAD` of the very source that is loaded, or a `DELETE` of a library that was lately deleted.

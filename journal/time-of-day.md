@@ -105,3 +105,23 @@ A node that starts, or has been in no chain, takes its time from those that it s
 No jump is believed by waiting any more, and a start is checked against a stored time: see [who moves the time](operator-moves-time.md).
 
 The [simulator](../docs/design/simulator.md) checks the bound with one wrong clock and with all jumping together, and `picket-lab drill clock` on real processes.
+
+## The rules in full
+
+[The manual](../docs/use/expiry.md#wrong-clocks) has what a user needs of these. They all still hold.
+
+- A node's peers are the nodes that share its chains. A majority is counted among all of their machines, even the silent ones, and among at least `replicas`
+  if the cluster has so many that are neither drained nor declared lost.
+- The time runs at the rate of the machines' steady clocks. Steps ahead add up, less 1.6% of the time that passes, and over 10 s are a jump.
+- After a stop of all nodes, `picket dev` accepts the time itself. An idle cluster, or a new one that a backup is restored into, needs nothing.
+- A node that hears no majority goes on from the time that it trusted, and its own clock can move that by 1.6% of the time that passes. If the clocks that it does hear jump,
+  the time is in doubt until a majority decides, or the operator accepts either time.
+- In a doubt, a deadline before the interval has passed, one after it works as usual, and one within it is neither enforced nor relied on. `TIME` gives the interval's end.
+  After a jump back, lifetimes get `UNAVAILABLE` for the first 30 s, in case the doubt is short.
+- A node that starts takes its time, and any doubt, from its peers. It expires nothing until a majority backs that time, or, if the clocks are up to 10 s apart, until a majority
+  has passed the deadline. If all have just started, three nodes (or `replicas`, if fewer) must have answered too. They compare the clocks with the time that each has stored
+  every minute, in `last-time.json`. So a sole survivor that has restarted sells no rental until most of its peers' machines run, or its time is accepted.
+- A chain whose view only lacks a member expires keys even with no manager majority. A node deletes one more key for each deadline that clients set, and a write to an overdue key
+  deletes it at once. `INFO` and the metrics count a key until it is deleted.
+- While very many fields of a hash expire, a write that depends on the whole hash waits, and so do its connection's later commands on that slot. A write that names its fields goes
+  ahead, unless the key has a deadline of its own.

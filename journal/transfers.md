@@ -116,3 +116,22 @@ that share a slot would have been one request, and the second refund lost. With 
 A take is cheap however long its script will run, so with `NOWAIT` one user can queue work for the away chain, and delay other transfers on that route.
 Each transfer logs its whole library at home, once more for each further payee, and sends it away. A library of over 64 KiB cannot be called.
 A restore that must run a lost away half again runs its script again, which may draw other random numbers.
+
+## The finer rules
+
+[The manual](../docs/use/transfers.md) has the main ones. These hold too.
+
+- A give is refused if its key or field has a deadline, since a rental would become permanent, or bought goods expire.
+- A repeat must have the very same steps, in the same case. It may add or drop `NOWAIT`. A user's permissions for both halves are checked before the transfer starts.
+- A transfer is finished even if its UUIDv7 expires meanwhile, but `OUTCOME` then says `IDEXPIRED`.
+- The away half's wait of 15 s outlasts a failover. It gives way at once to an older transfer that waits for the goods that it has taken. It waits only half a second if younger ones want those goods,
+  or if over 4,096 transfers wait between its two chains. One that must set or check a deadline while the time is in doubt waits just as long, and is then `REFUSED` and refunded.
+- In a drop, no claim gets `HELD` unless another transfer holds the player's coins for that whole wait. With the drop as home, a claim on an empty stock costs one commit, not three,
+  but a player who cannot pay holds a unit for a moment, so near the end others must try again.
+- A `REQUIRE` at home is checked only at the take. One on a key that its own transfer does not fill sees no pending goods, and `NE` sees only none or all of them.
+  A claim with a limit reads all of its chain's pending transfers. `GE`, `GT`, a check that something exists, and a limit that is counted away read none.
+- A script's error is cut to 512 bytes. Missing code spends no ID.
+- Further payees' keys must have hash tags, and any other step there is `CROSSSLOT`. They add two commits to the wait. The transfer is `PENDING` until all have answered even if it was refused,
+  and the home may have its goods sooner.
+- Goods also go beside their key if that has gained the same member again. `picket_transfers_unclaimed_total` counts them. A key that was deleted meanwhile is simply made again.
+- A stuck transfer holds up a split or merge. Erasing a tag waits for its pending transfers, since a refund would bring the player back.
