@@ -1,6 +1,6 @@
 # The first bugs that the checks found
 
-Later bugs have a file each in [bugs](bugs), and the open ones are among the README's [known issues](../README.md#known-issues).
+Later bugs have a file each in [bugs](bugs), and the open ones are among the [known issues](../docs/known-issues.md).
 
 Each of those below has a test that keeps it mended. A simulator seed replays only on the code that it was found in, since any
 change shifts the random draws, so the scenario is the lasting record.
