@@ -18,7 +18,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [noise](noise.md): the drills on a host that freezes processes and holds syncs
 - [contradictions](contradictions.md): where that release's documents disagreed, and which side was mended
 
-The README's [known issues](../README.md#known-issues) list the open ones.
+[The known issues](../docs/known-issues.md) list the open ones.
 
 ## The protocol
 
@@ -33,7 +33,8 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [commit-and-aside](commit-and-aside.md): the rules for a shorter commit, and for a late member to step aside, as they were set before any code
 - [stars](stars.md): a commit in three hops, what had rested on the line, and why 400 chains still cost more than five
 - [schedule](schedule.md): one schedule for the exchange, the sync and the beat; why the beat stays short, and chains keep their locks
-- [writes-in-batches](writes-in-batches.md): a cheaper draft, single fields at the head, and a connection's writes handed over together
+- [writes-in-batches](writes-in-batches.md): a cheaper draft, single fields at the head, a connection's writes handed over together, and a round's writes read and run together
+- [packets-in-a-round](packets-in-a-round.md): entries leave once for each turn; why no vector of marks was built
 - [proof-of-exit](proof-of-exit.md): a watcher proves a crash before the kernel has freed the memory, so no lease is waited out
 - [late-replies](late-replies.md): the Go client's second reads, and why a read waits out a failover
 - [lost-packets](lost-packets.md): what one socket can do about TCP's 200 ms
@@ -109,6 +110,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [pages](pages.md): large keys by the page
 - [writing-a-save-once](writing-a-save-once.md): a segment of the log that doubles as a blob file, and what that did to the bytes written
 - [never-lengthen-a-stall](never-lengthen-a-stall.md): the log's wait for the tables, the write window in slow spells, and the read that silenced nodes
+- [writing-back-less](writing-back-less.md): longer runs for the tables gain under 1%, and why merging a player's changes cannot give more
 - [deleted-keys](deleted-keys.md): how a quiet node gives back the room of deleted small keys
 - [cold-players](cold-players.md): a directory in place of Pebble's iterators, one fetch for a login, and reads that go round a slow disk
 - [request-id-files](request-id-files.md): a day's IDs leave the compactions, and a filter for IDs that are no UUIDv7s
@@ -151,7 +153,8 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [feed-start](feed-start.md): where a new reader starts, so that no key has a gap
 - [feed-age](feed-age.md): why the feed ages by running time, and by no date
 - [erasing](erasing.md): finding one player's keys and stored replies, and getting them off the disks
-- [fair-shares](fair-shares.md): backpressure in place of refusals: time, memory, the disks and links
+- [fair-shares](fair-shares.md): backpressure in place of refusals: time, memory, the disks and links; purchases before saves, and deadlines
+- [reconnecting](reconnecting.md): a crowd of TLS clients, the limit on clients, and sessions
 - [impatient-clients](impatient-clients.md): dropping abandoned work, a write window that adapts, and writes that miss the cache
 - [cold-writes](cold-writes.md): what held up purchases beside writes that miss the cache, a simpler window, and why overload is still a miss
 - [spools](spools.md): slow readers, how long they may pin the store, and what a stream claims
@@ -159,6 +162,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [client-memory](client-memory.md): the first budget for all connections, which fair shares replaced
 - [near-reads](near-reads.md): reads that stay in their zone, and never wait behind a dirty one
 - [go-client](go-client.md): why the Go client routes by itself
+- [packages](packages.md): the packages for Python and TypeScript, and how they know that a call applied nothing
 - [security](security.md): two roles in certificates, and passwords for clients
 - [tenants](tenants.md): where ACL rules are checked, titles that share a tag, and the user in the feed
 - [seeing](seeing.md): sampling the busiest keys and clients, and what counting costs
@@ -171,6 +175,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [restore-evidence](restore-evidence.md): what a lost chain's restore goes by
 - [format-ten](format-ten.md): which commands of the release before are refused at format 10
 - [export](export.md): a backup as JSON lines, with exact totals
+- [books](books.md): closing a day: periods from cut to cut, erased players, tags in the feed, its default size, and the last backup's age
 - [import](import.md): moving in from Redis by scanning, not by replication
 - [following-redis](following-redis.md): how `import --follow` hears of changes, and when "safe" is true
 
@@ -199,6 +204,7 @@ The README's [known issues](../README.md#known-issues) list the open ones.
 - [load-generator](load-generator.md): offering peak load on time, and checking every answer
 - [comparison](comparison.md): setting up etcd and Redis fairly
 - [independent-record-of-ac0b7be9](independent-record-of-ac0b7be9.md): nine recorded runs under faults, and the crash that one found
+- [independent-record-of-9a9ed2db](independent-record-of-9a9ed2db.md): eleven recorded runs under faults, of which three failed
 - [limit](limit.md): a prototype carries the peak at 1.7 µs an operation, and what each of its choices gains
 - [new-core](new-core.md): all the steps toward that limit together: a quarter more work, where four times was the aim, and what is in the way
 - [roofline](roofline.md): what the hardware allows, against what a node takes
