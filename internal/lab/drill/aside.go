@@ -63,7 +63,7 @@ func (r *run) stallOnce(victim *cluster.Process, lasts time.Duration) (prompt bo
 
 var lateNode = Drill{
 	Name:    "late",
-	Summary: "A disk stays slow, then a link; a node keeps pausing, and one is starved of CPU. Each steps aside. Then the managers lose their majority while a node is aside",
+	Summary: "A disk stays slow, then a link, and then a node keeps pausing. Each steps aside. The managers lose their majority while a node is aside. Last, a node is starved of CPU",
 	nodes:   9,
 	rate:    4000,
 	script: func(r *run) {
@@ -80,12 +80,14 @@ var lateNode = Drill{
 		r.keepPausing(victims[2])
 		r.awaitAllWell()
 
-		r.starve(victims[4])
-		r.awaitAllWell()
-
 		r.loseMajorityBeside(victims[3])
 		// On a noisy host M6 may be the first to find any one of them. It would find most without A1, too.
 		r.claim(history.Recovers, "a late node leaves on its own word").Case(r.anySteppedAside(victims[:4]), "none of %v did", group(victims[:4]))
+
+		// This comes last, since the node may be judged just after its cure, and no view may be under way as the majority goes.
+		r.heal()
+		r.awaitAllWell()
+		r.starve(victims[4])
 	},
 }
 
