@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -110,5 +111,23 @@ func TestAnIdleNodeRefusesNothingForADeadline(t *testing.T) {
 		client.want("+OK", "+OK", ":1")
 		client.send("PICKET DEADLINE 500", "PICKET DEADLINE soon", "PICKET DEADLINE 9223372036854775807", "INCR a")
 		client.want("-ERR the deadline must...", "-ERR the deadline must...", "+OK", ":2")
+	})
+}
+
+// Each transaction's reply is large, so it waits to be first. Together they have all that patches may take meanwhile.
+func TestAPatchIsNotHeldUpByThoseThatWaitBehindIt(t *testing.T) {
+	const size, patchers = 1_000_000, 12
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.connect("a").pour(encode("SET", "{a}save", mib[:size]), encode("SET", "{b}save", mib[:size])).want("+OK", "+OK")
+		c.dirty(t)
+		var clients sync.WaitGroup
+		for range patchers {
+			client := c.connect("b").send("GET b", "APPEND {b}save x", "MULTI", "APPEND {a}save x", "GET {a}save", "EXEC")
+			clients.Go(func() { client.want("$...", ":...", "+OK", "+QUEUED", "+QUEUED", "*2 :...") })
+		}
+		time.Sleep(500 * time.Millisecond) // The window is stuck, and lets them pass.
+		c.chains[0].locked(func() { c.chains[0].held = false })
+		c.chains[0].commit()
+		clients.Wait()
 	})
 }

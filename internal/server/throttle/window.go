@@ -22,8 +22,8 @@ const (
 	lightWrite = 16 << 10
 	// A window that has given no turn for windowStuck is full of a stalled chain's writes, and lets one write of each client pass.
 	windowStuck = 100 * time.Millisecond
-	// Writes that log more than they send pass only while that excess is under so many usual windows.
-	// The memory for requests bounds all others.
+	// Writes that log more than they send pass only while that excess is under so many usual windows, or if others
+	// of their client's may be waiting behind them. The memory for requests bounds all other writes.
 	mostUnsent = 16
 )
 

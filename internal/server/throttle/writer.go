@@ -45,7 +45,7 @@ func (w *Writer) Begin(cost Cost, first bool, now time.Duration) (ok bool, retry
 		case !w.isIdle() && !first:
 		case now < stuckAt:
 			retryAt = stuckAt
-		case cost.Unsent > lightWrite && w.window.unsent.Load() >= int64(mostUnsent*w.window.usual):
+		case w.isIdle() && cost.Unsent > lightWrite && w.window.unsent.Load() >= int64(mostUnsent*w.window.usual):
 			retryAt = now + windowStuck
 		default:
 			ok = true
