@@ -45,9 +45,11 @@ func TestABackupOfFormat8PaysNoTransferTwiceAfterASplit(t *testing.T) {
 	_, err = c.Await(clustertest.Context(t), func(s *control.Status) bool { return s.Chains[0].Lost })
 	must(t, err)
 	expectRefusal(t, "restored chain 0", "restore", dir, "--chain=0", "--partial", "--managers", managers(c))
-	awaitWell(t, clustertest.Binary(t), c)
+	await(t, c, "only the blind spot is wrong", func(s *control.Status) bool { return len(s.Problems) == 1 && s.Traffic.BlindChains > 0 })
 
 	k.conn = plain(t, c)
 	k.write("IDEXPIRED", gift)
 	k.write("10", "GET {a}coins")
+	picket(t, c, "chain", "trust-ids")
+	awaitWell(t, clustertest.Binary(t), c)
 }
