@@ -64,9 +64,10 @@ func Feed(ctx context.Context, options Options, location string, p Period, use f
 	return fed, nil
 }
 
-// A step is one cut of a period.
+// A step is one cut of a period. It leaves the list of files in the archive, since a week has millions.
 type step struct {
-	Cut
+	number int64
+	at     time.Time
 	// These are of the cut before it.
 	before view.Layout
 	since  time.Time
@@ -149,7 +150,7 @@ func (c *coverage) take(cut Cut) error {
 	if err := s.add(cut); err != nil {
 		return err
 	}
-	for _, share := range s.layout() { // Only where a chain ends matters, and a week has millions of files.
+	for _, share := range s.layout() { // Only where a chain ends matters.
 		files := &s.Chains[share.Chain]
 		files.Changes = files.Changes[max(len(files.Changes)-1, 0):]
 	}
@@ -170,7 +171,7 @@ func (c *coverage) include(cut Cut) error {
 			c.bytes += file.Bytes
 		}
 	}
-	c.steps = append(c.steps, step{cut, s.layout(), s.CutAt})
+	c.steps = append(c.steps, step{s.cuts + 1, cut.At, s.layout(), s.CutAt})
 	return nil
 }
 

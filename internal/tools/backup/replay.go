@@ -25,6 +25,7 @@ type replay struct {
 	use     func(ArchivedEntry) error
 
 	step     step
+	files    map[view.ChainID][]File
 	chains   map[view.ChainID]*chainReplay
 	released map[view.Move]bool // and not yet acquired
 }
@@ -39,8 +40,14 @@ type chainReplay struct {
 }
 
 func (r *replay) run(ctx context.Context, s step) error {
-	r.step, r.chains, r.released = s, map[view.ChainID]*chainReplay{}, map[view.Move]bool{}
-	ids := slices.Sorted(maps.Keys(s.Changes))
+	var cut Cut
+	if err := r.source.storage.getJSON(ctx, cutName(s.number), &cut); err != nil {
+		return err
+	} else if !cut.At.Equal(s.at) {
+		return errors.New("another archive has taken this one's place")
+	}
+	r.step, r.files, r.chains, r.released = s, cut.Changes, map[view.ChainID]*chainReplay{}, map[view.Move]bool{}
+	ids := slices.Sorted(maps.Keys(r.files))
 	for _, id := range ids {
 		c := &chainReplay{slots: view.NoSlots, loaded: map[File][]kv.Batch{}}
 		c.next, c.stop = iter.Pull2(r.entries(ctx, id, c))
@@ -61,7 +68,7 @@ func (r *replay) run(ctx context.Context, s step) error {
 		}
 	}
 	for move := range r.released {
-		return errGap(move.To, s.since, s.At)
+		return errGap(move.To, s.since, s.at)
 	}
 	return nil
 }
@@ -78,7 +85,7 @@ func (r *replay) load(ctx context.Context, ids []view.ChainID) error {
 	group.SetLimit(loadedAtOnce)
 	room := int64(maxLoadedBytes)
 	for _, id := range ids {
-		file := r.step.Changes[id][0]
+		file := r.files[id][0]
 		if file.Bytes > room {
 			continue
 		}
@@ -107,7 +114,7 @@ func (r *replay) entries(ctx context.Context, id view.ChainID, c *chainReplay) i
 			}
 			return ctx.Err()
 		}
-		for _, file := range r.step.Changes[id] {
+		for _, file := range r.files[id] {
 			var err error
 			entries, loaded := c.loaded[file]
 			if !loaded {
@@ -138,7 +145,7 @@ func (r *replay) advance(id view.ChainID, enough func() bool) error {
 			err = r.handOver(c, effects)
 		case c.slots != view.NoSlots:
 			if entry := r.erased.pass(effects); len(entry.Requests)+len(entry.Changes) > 0 {
-				err = r.use(ArchivedEntry{entry, id, r.step.At})
+				err = r.use(ArchivedEntry{entry, id, r.step.at})
 			}
 		}
 		if err != nil {
@@ -161,7 +168,7 @@ func (r *replay) handOver(c *chainReplay, effects kv.Batch) error {
 		if err := r.advance(t.Move.From, func() bool { return r.released[t.Move] }); err != nil {
 			return err
 		} else if !r.released[t.Move] {
-			return errGap(t.Move.From, r.step.since, r.step.At)
+			return errGap(t.Move.From, r.step.since, r.step.at)
 		}
 		delete(r.released, t.Move)
 		c.waiting = false
