@@ -1,6 +1,6 @@
 # A crowd of clients that reconnect
 
-**The decision:** setting up a TLS connection takes a turn, of which a node has one for every four cores. A crowd then delays only its own members.
+**The decision:** setting up a TLS connection takes a turn, of which a node has one for every two cores that its event loop leaves, and at least one. A crowd then delays only its own members.
 
 ## The problem
 
@@ -34,3 +34,24 @@ No request failed in any row but the first. **On full cores the crowd gets in mo
   They stay in memory, so no session outlives a restart or moves to another node. Under TLS 1.3 a resumed handshake still exchanges keys, and spares the node only its signature.
 - **The limit on clients** is half of the open files, and by default at most 50,000, since connections take memory too. `--max-clients` may give them three quarters, and the store's and strangers' shares then shrink.
 - Closing a connection still detaches a worker, and takes no turn.
+
+## Tested by someone else
+
+**A crowd that times out and retries [never got in](bugs/crowd-that-retries-never-gets-in.md).** 8,000 clients sent a hello, gave up after a while, and came again at once.
+Three idle nodes shared the cores. Each figure is one run: the hellos that were answered in time.
+
+| | Six cores, 2 s of patience | Four cores, 1 s |
+|---|---|---|
+| a4e8176f, with no turns | all in 2.0 s | |
+| As above: a turn for every four cores, oldest first | 1,481, and none from 5 to 15 s | |
+| Half of the cores that the loop leaves, newest first | 4,517 in 15 s | |
+| And no work for those who have left (**kept**) | all in 5.6 s | 7,492 in 15 s |
+| The same, but oldest first | all in 6.1 s | 880 in 15 s |
+
+An idle node thus takes longer over a crowd than it did with no turns. It cannot see what else needs the machine's cores, so it leaves half.
+
+**The crowd above, on eight cores** (six for nine nodes), all got in. With one turn that took 14.7 s, and the players' worst read and write 15 and 28 ms. With two it was 14.3 s, 19 and 36 ms, so the turns are not what limits it.
+
+Also held: a newcomer, an old connection and `picket status` after 2,500 silent, half-sent, unfinished or plain handshakes with `--max-clients 2000`; SIGTERM amid a queue;
+sessions of TLS 1.2 and 1.3, which resume before a reload and not after; the drills `kill`, `stall` and `full-disk`.
+Not tried: over 10,000 clients, a node of one core, and the drills `overload` and `greedy`.

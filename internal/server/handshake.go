@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// coresPerHandshake is how many cores the process must have for each handshake that computes.
-	coresPerHandshake = 4
+	// coresPerHandshake is how many cores the event loop must leave for each handshake that computes, beyond the first.
+	coresPerHandshake = 2
 	// acceptedPerTurn new connections take about as long to set up as one handshake does.
 	acceptedPerTurn = 8
 	// Go's timers cannot keep a pause under shortestPause. A turn of over longestPause was held up by something else.
@@ -24,42 +24,61 @@ const (
 //
 // A handshake has a turn while it computes, and none while it waits for its client, so a silent client holds up nobody.
 // One that has begun goes before those that have not. Clients thus get in one after another, and not all at the end.
+//
+// Of the others, the newest goes first. In a long queue the oldest is always about to give up, so work on it would let nobody in.
 type handshakes struct {
+	cores   int
+	workers func() int // of the event loop
+
 	// With a sole core, the turns are followed by pauses that are as long. Whoever has the one turn keeps the count.
-	soleCore bool
-	owed     time.Duration
+	owed time.Duration
 
 	mu           sync.Mutex
-	free         int
-	begun, fresh []wait.Signal // those that wait, oldest first
+	taken        int
+	begun, fresh []queuedHandshake // oldest first
 }
 
-func newHandshakes() *handshakes {
-	cores := runtime.GOMAXPROCS(0)
-	return &handshakes{free: max(cores/coresPerHandshake, 1), soleCore: cores == 1}
+type queuedHandshake struct {
+	turn   wait.Signal
+	inVain func() bool // only if it is fresh
 }
 
-// take waits for a turn.
-func (h *handshakes) take(begun bool) {
-	h.mu.Lock()
-	if h.free > 0 {
-		h.free--
-		h.mu.Unlock()
-		return
-	}
+func newHandshakes(workers func() int) *handshakes {
+	return &handshakes{cores: runtime.GOMAXPROCS(0), workers: workers}
+}
+
+// take waits for a turn, in one of the two queues.
+func (h *handshakes) take(queue *[]queuedHandshake, inVain func() bool) {
 	turn := wait.NewSignal()
-	if begun {
-		h.begun = append(h.begun, turn)
-	} else {
-		h.fresh = append(h.fresh, turn)
-	}
+	h.mu.Lock()
+	*queue = append(*queue, queuedHandshake{turn, inVain})
+	h.giveTurns()
 	h.mu.Unlock()
 	<-turn
 }
 
+func (h *handshakes) giveTurns() {
+	turns := max((h.cores-h.workers())/coresPerHandshake, 1)
+	for ; h.taken < turns && len(h.begun)+len(h.fresh) > 0; h.taken++ {
+		queue, i := &h.fresh, len(h.fresh)-1
+		if len(h.begun) > 0 {
+			queue, i = &h.begun, 0
+		} else if h.fresh[0].inVain() { // It needs a turn only to end, and must not keep its socket while newer ones pass.
+			i = 0
+		}
+		(*queue)[i].turn.Wake()
+		(*queue)[i] = queuedHandshake{}
+		if i == 0 {
+			*queue = (*queue)[1:]
+		} else {
+			*queue = (*queue)[:i]
+		}
+	}
+}
+
 // pass gives a turn that has lasted so long to the next in line.
 func (h *handshakes) pass(lasted time.Duration) {
-	if h.soleCore {
+	if h.cores == 1 {
 		h.owed += lasted
 		if h.owed >= shortestPause {
 			time.Sleep(min(h.owed, longestPause))
@@ -68,23 +87,15 @@ func (h *handshakes) pass(lasted time.Duration) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	queue := &h.begun
-	if len(*queue) == 0 {
-		queue = &h.fresh
-	}
-	if len(*queue) == 0 {
-		h.free++
-		return
-	}
-	(*queue)[0].Wake()
-	*queue = (*queue)[1:]
+	h.taken--
+	h.giveTurns()
 }
 
 // admit sets up new connections in turns too, until the channel is closed. It is quicker than the
 // handshakes, so a crowd waits here and not in the kernel's backlog, which drops those that do not fit.
 func (h *handshakes) admit(accepted <-chan net.Conn, setUp func(net.Conn)) {
 	for socket := range accepted {
-		h.take(true)
+		h.take(&h.begun, nil)
 		began := time.Now()
 		setUp(socket)
 		for range len(accepted) {
@@ -114,7 +125,11 @@ func (h *handshake) endTurn() {
 func (h *handshake) beginTurn(stopping context.Context, clientLeft func() bool) error {
 	first := !h.begun
 	if h.since.IsZero() {
-		h.among.take(h.begun)
+		if first {
+			h.among.take(&h.among.fresh, func() bool { return stopping.Err() != nil || clientLeft() })
+		} else {
+			h.among.take(&h.among.begun, nil)
+		}
 		h.begun, h.since = true, time.Now()
 	}
 	switch {

@@ -109,7 +109,7 @@ func New(options Options) *Server {
 		closed:  traffic.NewStats(),
 
 		closedCalls: map[string]traffic.Calls{},
-		handshakes:  newHandshakes(),
+		handshakes:  newHandshakes(options.Loop.Workers),
 	}
 	s.shared.Observers.LatePeer = s.LatePeer
 	s.stopping, s.stop = context.WithCancel(context.Background())

@@ -101,6 +101,13 @@ func (l *Loop) Close() {
 	l.interrupt()
 }
 
+// Workers returns how many the load has lately called for.
+func (l *Loop) Workers() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.crew.size
+}
+
 // The functions below are called with l.mu held, except those that start a goroutine's life.
 
 func (l *Loop) lead() {
