@@ -117,6 +117,32 @@ A take is cheap however long its script will run, so with `NOWAIT` one user can 
 Each transfer logs its whole library at home, once more for each further payee, and sends it away. A library of over 64 KiB cannot be called.
 A restore that must run a lost away half again runs its script again, which may draw other random numbers.
 
+### Tested by someone else
+
+**Three bugs, all mended:** [a tenant's feed showed a script's error](bugs/feed_shows_a_scripts_error.md), [a cut error could say `MOVED`](bugs/cut_script_error_is_armed_again.md),
+and [a script's own word became `INDOUBT`](bugs/new_head_gives_a_scripts_own_word.md) when the head moved.
+
+**Faults.** A tenant with `txn-only` sent about 8,800 transfers to six nodes, with repeats, in each of three runs, the last after the mends. They had no give, a give, or a further payee.
+Their function drew random numbers, refused a quarter of them after it had written, and never ended in one of 400. There were two splits, a kill, a pause, a replaced library and a kill of all nodes.
+Then came a restore into five chains, `restore --tag` of a player and of a receipt, and `restore --chain`, each followed by a repeat of every transfer.
+No half ran twice or in part, and each that was undone was listed. Up to the whole restore the wallets added up too, and before it no outcome changed. After the partial restores the wallets were not counted.
+
+**Also held.** Beside e1856781, all 216 requests of the new forms were refused below format 11, and their IDs worked after the upgrade. A half at the very edge of the limits on writing, reading or steps still ends.
+No script, payee or line at home got past a user's keys or `-xtrim`.
+
+**What one user can queue.** Each row is one run of 200 requests to one chain, with three nodes on three shared cores. An idle probe takes 6 ms, and reads and other chains were not delayed.
+
+| Sent | A transfer on that route waits | A TXN on the away chain waits |
+|---|---|---|
+| `NOWAIT` transfers of an endless script, taken in 23 ms | 21 s | 6.3 s |
+| Pipelined TXNs of the same script | 22 s | 22 s |
+| On e1856781, `NOWAIT` transfers with seven `SETRANGE`s of 1 MB | 16 s | 5.4 s |
+
+**That is not bounded.** A lower limit of steps would leave the last row as it is, and would refuse for good a receipt whose function works in a TXN. It takes a quota on a user's pending work.
+Unlike a pipeline, the queue is stored, so closing the connection or removing the user does not end it (reasoned).
+
+**Left as it is.** A script's error outlasts the erasure of both tags, as a transfer's outcome always has. **Not tried:** a merge, a full disk, a doubt of the time on real nodes, two lost chains, and faults under TLS.
+
 ## The finer rules
 
 [The manual](../docs/use/transfers.md) has the main ones. These hold too.

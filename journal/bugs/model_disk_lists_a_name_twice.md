@@ -10,3 +10,7 @@ The next start removes the second, and a sweep offers the file again, as it shou
 With `-rapid.seed=1745546570877673767` it failed 8 runs of 8 before, and none of 8 after. `TestAFileThatRegainsANameHasItOnce` has the case.
 
 CI's summary now leaves out a property's draws, so that it shows the cause.
+
+**Checked by someone else.** The commit changes no step or check. The old list could only overcount links, which kept the log from writing over a file, so the test now tries more reuse and not less.
+On the code before the mend, that seed failed 2 runs of 2, and none of 2 with the mend. It no longer fails on later code, even with the old list, so the small test is what guards the case.
+With a probe, each of the 7 times that a file regained a name was an offer of a blob file, and the name was absent just before. So the store replaced no file.
