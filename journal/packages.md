@@ -24,3 +24,24 @@ Now an attempt that is given up goes out as a `PING`, and one that was never wri
 Speed was not measured.
 
 **Left out.** node-redis and asyncio. Unlike the Go client, neither package notices that another cluster has taken over its nodes' addresses.
+
+## Tested by someone else
+
+Twelve loops in each of four programs (redis-py 4.3.4 and 7.4.0, ioredis 5.8.2 and 6.2.0) recorded what became of each TXN and transfer, over TLS, with a patience of 0.15 to 5 s.
+Meanwhile their sockets were cut, the password changed, chains split and merged, and nodes were killed, paused and rolled. One run began on e1856781, and the others used the role `txn-only`.
+The TypeScript programs had a `keyPrefix`, and one had `scaleReads` and `enableAutoPipelining`. In four runs, of over 100,000 calls, the goods matched every answer.
+
+Reading and single trials found more. These are mended:
+
+- TypeScript [took a refused login for its request's reply](bugs/package_takes_a_refused_login_for_its_reply.md), and so could say `Denied` or `Unavailable` of an applied request. The runs under load had missed it.
+- Under ioredis 6 with `stringNumbers`, a score of 1.5 threw a `SyntaxError`, after the TXN was applied. And `read("hgetall")` gave an object of buffers.
+- `make tools` never found pip, since Debian 12's cannot be imported before setuptools. So it ran `apt-get` each time.
+- setuptools 84 says that it will soon refuse the package's form of `license`.
+
+These remain:
+
+- redis-py raises some errors even from inside a reply. If a script *returns*, in a table, an error that begins with `NOAUTH` or `WRONGPASS`, Python says `Denied` of an applied TXN.
+  With `MOVED` or `ASK`, redis-py 7 raises a `ValueError`. A script that fails with those words is judged rightly.
+- ioredis 6 speaks RESP3, so a step such as `ZRANGE WITHSCORES` gives pairs there, and a flat list under ioredis 5.
+
+Not tried: links that drop packets, regions, `natMap`, hiredis, Node 18, the Docker build, and an install from PyPI.
