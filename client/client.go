@@ -217,7 +217,7 @@ func (c *Client) attempt(ctx context.Context, n *node, via kind, slot view.Slot,
 	}
 	_, unsent := err.(unsentError)
 	switch {
-	case refused && via == quickRead && strings.HasPrefix(refusal.Error(), "WOULDWAIT"):
+	case refused && via == quickRead && c.router.WouldWait(refusal.Error()):
 		return c.attempt(ctx, n, read, slot, words)
 	case err != nil && (unsent || !refused) && ctx.Err() == nil:
 		c.router.Fail(n)

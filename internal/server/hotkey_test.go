@@ -128,3 +128,15 @@ func TestAConnectionThatWillNotWaitGetsOnlyCleanReads(t *testing.T) {
 		client.send("GET b").want("$1 1")
 	})
 }
+
+func TestOnlyANodeThatHasLeftTheChainSaysSoAsItTurnsAReadAway(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const wouldWait = "-WOULDWAIT send this read on another connection"
+		c.dirty(t)
+		client := c.connect("c").send("PICKET NOWAIT", "GET b").want("+OK", wouldWait)
+		c.chains[0].commit()
+		c.chains[0].setMembers("a", "b")
+		c.tell("c")
+		client.send("GET b", "GET a").want(wouldWait+" (this node is not in the key's chain)", "$-1")
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,7 +52,7 @@ type Options[N Node] struct {
 }
 
 // Router follows a cluster's layout and the health of its nodes. It is safe for concurrent use.
-// An old layout costs a hop and is otherwise harmless, because a node forwards what it cannot serve.
+// An old layout costs time but never a right answer, because a node forwards what it cannot serve.
 type Router[N Node] struct {
 	options Options[N]
 	ctx     context.Context // ends with Close
@@ -114,6 +115,19 @@ func Any[N Node](nodes []N, butAddr string) N {
 
 // Refresh asks for a new layout, and does not wait for it.
 func (r *Router[N]) Refresh() { r.stale.Wake() }
+
+// NotAMember ends the WOULDWAIT of a node that is not in the key's chain.
+const NotAMember = "(this node is not in the key's chain)"
+
+// WouldWait reports whether an error reply turns a read away after PICKET NOWAIT. If the node has left the read's chain, it asks
+// for a new layout. That node would forward the reads without complaint, but only some dozens at a time, and it may have left for being slow.
+func (r *Router[N]) WouldWait(reply string) bool {
+	wouldWait := strings.HasPrefix(reply, "WOULDWAIT")
+	if wouldWait && strings.HasSuffix(reply, NotAMember) {
+		r.Refresh()
+	}
+	return wouldWait
+}
 
 // FailedOver is for a request whose reply is Overdue. It reports whether all chains have gone on without the node,
 // so that its requests had better be sent elsewhere. If not, it has other nodes asked again.

@@ -151,7 +151,7 @@ func (k *socket) end(op *workload.Op, reply *workload.Reply, refusal string) {
 		op.Answer(reply)
 		return
 	}
-	if strings.HasPrefix(refusal, "WOULDWAIT") {
+	if k.store.router.WouldWait(refusal) {
 		k.wouldWait = append(k.wouldWait, op)
 		return
 	}

@@ -1,0 +1,38 @@
+# Reads queue for seconds at a node that has stepped aside
+
+**Fixed** for the Go client and `picket bench --read-from near`. The narrow window that made the queue remains.
+
+- **Found by** the peak on 21 machines.
+- **How it showed.** Five times a node stepped aside, and each time the reads that were sent to it waited 1 to 2.3 s, with no error. Writes took at most 0.5 s.
+- **Cause.** Two things together.
+  - Nothing told the clients. The node turned each read away with the `WOULDWAIT` that a dirty key gets, and then forwarded it from the second connection.
+    It looked prompt, since only the first try is timed. So reads kept coming until the next routine refresh: up to 1 s for the generator, and 10 s for the Go client.
+  - A forwarded read sets 64 KiB aside for its reply, and a connection may have a sixteenth of what is free of 64 MiB. So it has about 60 under way, or 40 beside eight like it.
+    At 10 ms a round trip, that is 4,000 to 6,000 reads a second. The rest queued in the socket, and took longer to drain than to gather. (These figures are reasoned.)
+- **Fix.** A node that is not in the key's chain says so at the end of its `WOULDWAIT`, and `near.Router` then asks for a new layout at once, as it does after an error.
+  The read itself is forwarded as before. Earlier clients go by the first word, so they neither fail nor gain.
+- **Tests.** `TestOnlyANodeThatHasLeftTheChainSaysSoAsItTurnsAReadAway` in internal/server, and `TestReadsLeaveANodeThatSaysItHasLeftTheChain` in client.
+- **Cost.** A look at the view for each read that is turned away. A client whose layout stays old asks for one every 50 ms, for as long as its reads meet such a node.
+
+## Measured
+
+Nine nodes on six shared cores. A node's syncs are held for 3 s, and all that it sends on the links that it has dialled takes 40 ms longer. That delay stands in for a busy machine
+and for the peak's rate. Each figure is the slowest read of one stall, in ms. No read failed, and the generator's checks passed.
+
+| | Before | With the fix | Without it, but with a sixteenth made the whole |
+|---|---|---|---|
+| The generator, 36,000 operations a second | MB | MA | 93, 84 |
+| The Go client, 20,000 reads a second | GB | GA | |
+
+The last column shows that the window is what made the queue. The Go client escapes when its refresh happens to come early. The fix has not run on real machines.
+
+## What is left
+
+A client that sends a node many reads of chains that it does not hold still gets about 60 in each round trip, on each connection.
+To widen the share would let one connection take all the queues' memory. The better way is for a read to start with little room and ask for more, as a write does.
+But the serving node answers clean reads without a look at their credit, and so does e1856781, so the bound on memory would be lost until both ends had changed.
+
+## The node that left three times
+
+In the same run, a node whose host took half its cores left three times in 35 s. The back-off did as A7 says: its terms were 1, 2 and 4 s, and it was out for 2.9, 2.2 and 5.2 s.
+Another node's terms were 1 and 2 s, and it was out for 1.2 and 2.0 s. Nothing was changed. Such a node passes for quick while it has little to do, so it takes several strikes to keep it out for long.
