@@ -52,3 +52,23 @@ told of its cuts now keep the time in a file. A missing backup is a line in stat
 
 Measured, once: `picket dev --traffic` held 27 MB of data after 30 s, and each of its five nodes took 134 MB of disk, including the log's files that are made ahead.
 The estimate counts three copies for each replica: the log, the feed and the tables.
+
+## Tested by someone else
+
+All of this was measured.
+
+- **Two runs on real processes,** of 3,692 and 10,950 requests, each through splits, merges, a killed node, a paused one, a killed archive, an erasure in three
+  calls and `restore --tag`. The second began on the last release, and rolled forward and back twice. Each request that ran was in the archive's feed once for each stage, with no wrong
+  tag. Some had none, but only in the run with the last release. Adjoining periods made the whole, byte for byte. Every export that was tried, with the feed after it from the archive or the cluster, made the last export.
+- The last release checks, exports and carries on an archive that this one wrote at format 10. `TestRollFromTheLastRelease` and the feed's drill pass.
+- A missing, cut or flipped file of a period always ended the command with an error, after only true lines. A closed pipe or a full disk saves no cursors.
+- `picket bench` foretold up to 304 MB on disk, and took 265 MB.
+
+What failed:
+
+- `TestABackupOfFormat8PaysNoTransferTwiceAfterASplit` waited for status to be well while it had a blind spot. It now expects that problem, and then its end.
+- A period's lists of files were all held in memory: 26 MiB for 115,200 files, or by extension 2 GB for a week of 400 chains. Each cut is now read again
+  in its turn, which leaves 0.3 MiB. In an archive of an earlier release, the search for erasures still holds such a list.
+- Not mended: an erasure in a damaged file or cut *after* the period is not found, so that player shows. The command warns, and exits with 0, since later damage should not keep a day's books open.
+
+Not tried: TLS and tenants, S3, a feed above 1 GiB on a real disk, a restored chain, and the audit.
