@@ -67,3 +67,7 @@ On the crowded cores neither changed its share of the profile beyond the noise. 
 | Entries only in the exchange | The head would mark a round before the others, unless it put off its own sync. That adds 1.4 ms to the mean write |
 | Entries only in the last turn before the sync | The loop would have to announce that turn. It saves at most one packet for each peer and round |
 | No ticks for a busy chain | About 1% at the peak, and a lost message is found only by a tick |
+
+## Tested by someone else
+
+The loads of [writes in batches](writes-in-batches.md#tested-by-someone-else-a-rounds-writes) ran with this pace, and so did `TestRollFromTheLastRelease`. Nothing failed. Not tried: TLS, and delay between nodes.

@@ -126,3 +126,10 @@ A read is still about four times the prototype's instructions (counted from the 
 - With 1,000 connections a batch has one read, and its misses come one after another: about 6 µs of 38. Only batching across connections can overlap them.
 
 The product's code grew by about 1,000 lines, half of them in the cache.
+
+## Tested by someone else: several keys in the batch
+
+- 212,680 replies to random pipelines were the same as those of `e1856781`, byte for byte, with both protocols, a tenant, forwarding and values near 64 KiB.
+  That run waited 400 ms after each expiry. With 8 ms, 26 of 442,659 differed: in those looked at, the release still showed a key that was past its deadline.
+- Of 17 million `MGET`s, `EXISTS`s and `STRLEN`s beside TXNs that moved coins, none was torn, stale or overdue, while nodes were paused past their leases or killed.
+- Not tried: damage, and TLS.

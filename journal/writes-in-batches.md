@@ -115,3 +115,8 @@ The profile of the rest is flat: of the nodes' CPU, parsing is 2.9%, the lane 2.
 - **Of twelve breaks by hand, three were missed** by the tests that were run on them. One has a test of its own, and one, a write-back's copy of a merged change, has got one. Nothing tests a cold write whose lane is dropped before its hand-over.
 - **A lone write costs no more than it did,** as far as a crowded host can show. With both clusters up and taking turns, old and new took 2,392 and 2,590, 2,918 and 2,527, and 2,771 and 1,772 µs.
   `bench/writes lone` gave 2,720 and 3,430, and then 2,980 and 2,890. Both builds make 23 calls to write and 34 to 40 switches of thread for each, while one build's cost moves by a third between runs.
+
+## Tested by someone else: a round's writes
+
+On seven busy cores, each node put a connection off fewer than 500 times in 32 s of `picket bench` with saves. So a build was made that forces beats and rounds on and off several times a second, and counts four writes as a run.
+It put connections off 56,000 times among 553,000 TXNs, with two pauses, and none was stranded. Its gain was not measured again.
