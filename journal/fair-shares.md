@@ -204,6 +204,6 @@ The Go client does not send it. It has at most 1,000 requests on a connection, a
 
 - **One hang was found,** and mended: [patches waited for each other](bugs/patches_wait_for_each_other.md).
 - Twelve clients sent pipelines of saves, patches in `MULTI` and small writes, most with deadlines, while nodes were paused and killed. In 7,777 logs no write was out of order, and none of the 40,700 that missed a deadline left a hole or had an effect.
-- `drill greedy` (once) and `drill overload` (twice) passed with CI's options on seven cores of a busy machine. The slowest ordinary purchases took 127, 872 and 502 ms, where 1,500 are allowed.
+- `drill greedy` and `drill overload` each passed twice, with CI's options on seven cores of a busy machine. The slowest ordinary purchases took 127, 135, 872 and 502 ms, where 1,500 are allowed.
 - **Left (reasoned):** a client that reads slowly can keep its patches' turns, and so delay other clients' patches of large values until it has read or is cut off.
 - Not tried: TLS, regions, and a deadline with `TRANSFER` or `WATCH`.

@@ -130,6 +130,6 @@ The product's code grew by about 1,000 lines, half of them in the cache.
 ## Tested by someone else: several keys in the batch
 
 - 212,680 replies to random pipelines were the same as those of `e1856781`, byte for byte, with both protocols, a tenant, forwarding and values near 64 KiB.
-  That run waited 400 ms after each expiry. With 8 ms, 26 of 442,659 differed: in those looked at, the release still showed a key that was past its deadline.
-- Of 17 million `MGET`s, `EXISTS`s and `STRLEN`s beside TXNs that moved coins, none was torn, stale or overdue, while nodes were paused past their leases or killed.
+  That run waited 400 ms after each expiry. With 8 ms, 27 of 442,659 differed: in those looked at, the release still showed a key that was past its deadline.
+- Of 18 million `MGET`s, `EXISTS`s and `STRLEN`s beside TXNs that moved coins, none was torn, stale or overdue, while nodes were paused past their leases or killed.
 - Not tried: damage, and TLS.
