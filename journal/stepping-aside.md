@@ -130,6 +130,23 @@ The least delays now grow with the peers' wait beyond 500 ms a second, which put
 That test's own errors came as nodes *joined*, on cores that gave it half of what it uses. A view then took over W7's 1.3 s to open, with the managers' commits at 230 ms and the newcomer's syncs at 90 to 800.
 **A wrong guess** was that loaders at a low priority held the process up: the test failed alike without that priority. A newcomer could wait with its joins until it has caught up with all of its chains. That was not built.
 
+### Tested by someone else
+
+**No sound node called itself late.** Six nodes on four cores ran 12 s each of even load, three hot players, saturation, and pinning that put three nodes on one core and the rest on one each,
+and then much the same under the race detector. The plain build also ran beside eight busy loops. Every ledger was correct. `crash`, `alike`, `late`, `TestDrillsCatchBrokenLeases` and a roll from e1856781 passed, and every mutant is caught.
+
+**A node that stays starved comes back.** It left after 2 s. Once it had been replaced it had no work, which passed for a cure: it was released after 17 s, and left again 4 s later.
+Meanwhile the worst second's p99 was 112 ms for reads and 238 for writes. When it was cured and took its chains back, the writes' p99 over 12 s was 496 ms (one run). Only A7's doubling terms slow that cycle.
+
+**Four changes to the checks were undone or moved.**
+
+- A longer wait in `awaitEven` after a step aside, and six cores for the test of a leaving node, were only more room. Both are as they were. That test passed twice on three cores.
+- `alike` crowded the cores first, which raised the limits for the stalls that followed. It now does so last.
+- `late` began an outage 0.3 s after a starved node's cure, when that node may still step aside (reasoned). It now starves the node last.
+
+**Reasoned, and not tried.** A resting peer answers with the figures that it last had. In a cell of over a dozen nodes with one chain at work, a crowded machine could so look like starved members.
+A client port in the ephemeral range can be taken while the store opens, and the node then stops with that error. Also not tried: a cgroup's quota, and TLS.
+
 ## Measured, and left alone
 
 | One run of 50,000 operations a second, the median second's p99 in ms | Reads | Writes |
