@@ -202,6 +202,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [quiet-figures](quiet-figures.md): every run behind the page of speed, those that failed included
 - [speed-history](speed-history.md): what rebuilding the store and the request path gained, and the aims that it missed
 - [load-generator](load-generator.md): offering peak load on time, and checking every answer
+- [bench-reference](bench-reference.md): every named measurement, the generator's insides, and the steps for many machines
 - [comparison](comparison.md): setting up etcd and Redis fairly
 - [independent-record-of-ac0b7be9](independent-record-of-ac0b7be9.md): nine recorded runs under faults, and the crash that one found
 - [independent-record-of-9a9ed2db](independent-record-of-9a9ed2db.md): eleven recorded runs under faults, of which three failed

@@ -46,3 +46,8 @@ Pebble compacts only under new writes. Doing it unasked would rewrite nearly all
 - A recycled log segment has old entries beyond its end, and so may the spare one. A purge deletes those files.
 - Pebble's manual compaction does not rewrite the last level. A table that was flushed while a snapshot was open takes a value there together with its tombstone.
   The test fails without the step that makes Pebble rewrite each of those tables.
+
+## What a purge waits for
+
+It takes `--parallel` (2) nodes at a time, and waits for backups and copies that are under way. It fails on a node that has not joined a chain 15 s after
+its copy arrived. A replica that missed a purge comes back by a full copy. `TAGERASE` itself works on a nearly full disk, and waits half a second for a pending transfer.

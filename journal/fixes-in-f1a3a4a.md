@@ -136,7 +136,7 @@ so go by the manual for what holds today. Most have a file in [bugs](bugs), and 
 - [`picket import`](../docs/run/import.md) copies a running Redis or Redis Cluster.
 - A [backup](../docs/run/backup.md) is one instant across all chains. It goes to a folder or S3, compressed, and encrypted if asked.
 - `picket archive` keeps every change, for `picket restore --to TIME`. One player of any size, or one lost chain as of about a second before its loss, can be restored into a running cluster.
-- [Upgrades roll](../docs/run/deploy.md#a-new-release), and can be rolled back until `picket upgrade`.
+- [Upgrades roll](../docs/run/upgrading.md), and can be rolled back until `picket upgrade`.
 - `picket settings` changes every setting but the number of chains after `init` (`replicas` and `min-replicas` from format 6 on), and `picket node forget` forgets a node that is gone.
 - A scrub compares the replicas on a schedule, and damage is mended in place from other replicas.
 - SIGHUP [reloads](../docs/run/security.md#changing-a-secret) certificates and users, and the CA can be replaced without a restart.

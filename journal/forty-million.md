@@ -58,7 +58,7 @@ Every read was current, and the peak's own latency did not rise.
 
 | Fault | What clients saw | Repair |
 |---|---|---|
-| Five nodes [restarted in turn](../docs/run/deploy.md#restart-or-upgrade) | No request failed, and the slowest write took 0.38 s | Nothing was copied. All was well 18 to 42 s after each SIGTERM. A node loaded its keys at 4 to 10 s a GB |
+| Five nodes [restarted in turn](../docs/run/deploy.md#restart) | No request failed, and the slowest write took 0.38 s | Nothing was copied. All was well 18 to 42 s after each SIGTERM. A node loaded its keys at 4 to 10 s a GB |
 | Two machines destroyed, a minute apart | No request failed, though about 2,300 were sent again each time. The slowest writes took 1.27 and 1.07 s | The first one's 14 chains waited 20 s for it, and had five members again after about 45 s |
 | The moment, while the second one's 14 replicas were being copied: one manager killed, four more machines cut off from all but the clients, and the leader killed once it had logged 45 of their 56 removals | For 19 s, 65 chains refused writes, and 0.8% of reads failed. The generators dropped 1,669 writes unsent | **Every chain had taken a write 1.5 s after** one manager's restart. Within 5 s of their links' return the four had 54 of their places again; two had been copied elsewhere |
 | Power cut of all nodes and managers, for 10 s | The median chain took a write 4.6 s after the restart, and the last after 9.2 s. **Requests went on failing for about a minute:** 1.2 million after those 9 s, nearly all of them reads that the generators dropped unsent | [See below](#after-the-power-cut) |

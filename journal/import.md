@@ -23,7 +23,7 @@
 
 ## Resuming and replacing
 
-These details lie behind [If it stops](../docs/run/import.md#if-it-stops).
+These details lie behind [If it stops](#details-for-operators).
 
 - A plain import makes a checkpoint every thousand keys or so. After a crash, the keys that it lists as already in Picket
   are at most about a thousand more than `--parallel`, for each master.
@@ -43,3 +43,32 @@ These details lie behind [If it stops](../docs/run/import.md#if-it-stops).
 
 The tests run against Redis 7.0, alone and as a cluster. That has no deadlines for fields, so those are tested with
 another Picket as the source.
+
+## Details for operators
+
+[The manual](../docs/run/import.md) has the steps. These are the rarer cases.
+
+- A Redis node's certificate may name its address, its announced name, or the host in `--from`. The import needs memory for the largest key.
+- A Redis that may evict is refused, since the import's own replies count toward its `maxmemory`.
+- With `--replace`, a stream of over 2 MiB or 7,000 entries is deleted first, and a collection of that size is left out if Picket's key has another type.
+- A stream's entries keep their IDs, but the IDs of deleted entries at its end may be used again.
+- Redis before 7.0 tells only a key's time left, so a deadline may come out late by the time between two commands.
+- A follower first sends each master up to a thousand `SCAN`s that fail, whose count shows it if the statistics are reset. `SWAPDB` and an eviction end its run too.
+  It refuses the `--dir` of another Picket cluster or `--rewrite`, and, outside a cluster, a replica.
+- A follower learns of clients' writes from Picket's feed. If that is off or too short, it compares every key again, and also lists a key that ran out in Picket and was renewed in Redis.
+- Where it cannot read `min-replicas-to-write`, the setting must have been 0 at some time in the run, since an everyday setting also refuses writes once a replica is lost.
+- A `--same-source` ID is good for one run, and only until the source changes again.
+- A key is saved once in each run. A client's change that a run has heard of is followed with no copy. If a crash has cut a saved file's last line short,
+  leave out that key's lines: the run had not changed it yet.
+- An export's lines may be in any order, with any line ends, and in UTF-8, or UTF-16 with a byte order mark. They are first sorted under `--dir`.
+- In an export, a key's lines lie together, and each further payee's part of a transfer has its own `PENDING` lines, under the same ID.
+  A backup that lacks chains, a cut or a transfer's outcome needs `--partial`. The files in `TMPDIR` are encrypted with a key that is only in memory.
+
+A plain import goes on from its last checkpoint, and completes half-filled collections
+without undoing clients' writes. If the source has been written to or saved since, or is a Picket, it reads everything
+again. It lists keys that it meets again as already in Picket.
+
+The import rides out Picket's failovers. A plain import fails if the source changes, as a follower does, since it may
+have missed keys. The next run then [reads everything again](#resuming-and-replacing), and asks for
+`--same-source` if the source has fewer keys than before. It refuses a cluster whose slots are moving or disputed, and a
+replica unless it can ask the master and finds the two level.

@@ -163,3 +163,26 @@ An ID dated ahead moves that end ahead by as much.
 A step lists 512 keys at most, so under those 60,000 `TXN`s a second the copy read only 0.5 MB of rows a second.
 
 Not tried: a nearly full disk, scripts, old cursors of the feed, regions, and old disks in the midst of a move.
+
+## Details for operators
+
+| In `status --json` | Holds |
+|---|---|
+| `chains` | the chains that have slots, in slot order. IDs are never reused, so a chain's place is not its `id` |
+| `slotless_chains` | new chains that await their slots, and `retired` ones, which stay until their feed is empty |
+| `gone_chains` | the last `slots` of each retired chain that has gone, by `id` |
+| `moves`, `moves_seconds_left` | each move's `from`, `to` and `slots`, and its bytes `done` of an estimated `total` |
+| `even` | true once no replica, head or tail is left to even out, until a node fails or the load shifts |
+| `settings.chains` | the number that is wanted |
+
+- The first split after a rebuild passes over 64 to 256 IDs.
+- A copy starts again if either chain changes its head, or if it can commit nothing for 30 s.
+- A move starts only if each node of the receiving chain has room for the slots' keys, and as much again up to 1 GiB. Until then it waits, and status names the node.
+  One that runs out of room is called off, and tried again after a pause that doubles each time.
+- `picket chain split` raises `--chains` by one. It is refused while that chain is in a move, or other moves are waiting.
+- If a retired chain loses every disk, status reports it until a disk returns, or about twice `--feed-retention` has passed. To give its feed up sooner,
+  take its nodes one at a time: stop it, run `picket node lost`, and start it again.
+- A disk that returns with [another history](../docs/run/runbook.md#choose-between-two-histories) halts whichever chains now have its slots. Slots that have moved
+  cannot go back to that history, so the node writes its keys to `aside/`, for you to settle.
+- If the receiving chain restarts from disks older than its copy, the moved slots stay closed, and status says so.
+  The source never takes them back, since it lacks the later writes.

@@ -67,3 +67,57 @@ The price is three copies in two regions for that time. `picket node lost` or `d
 
 A hot chain is cut at the slot where its sampled requests divide most evenly. Halving its range instead would take six splits to find that all of the heat is one key, and would gain nothing by any of them.
 "Most of the traffic" is 55% and not half, or noise would split one of two equal chains. A chain that has just given rows away still looks large, so it is not split for size again within ten minutes.
+
+## The rules in full
+
+The managers also merge a cell that has grown too small, and move nodes and chains between cells to keep them even.
+An outage changes no cell, but a node that stays away for `node-wait` no longer counts, unless its whole region is out.
+
+- With five zones or more, a chain has at most one member in each, so the nodes of a cell's smallest zones hold more.
+  With five zones, add a node to every zone at a time. With six, some nodes may hold a fifth over the mean.
+- With more than five replicas, a cell has up to three nodes for each replica.
+
+| | Reason | The replica stays |
+|--:|---|---|
+| 1 | Its node is drained | |
+| 2 | It shares a machine, a region or a zone with other members, in that order | If no node is better |
+| 3 | It is outside its chain's cell | If it would overfill a disk there |
+| 4 | Disks are unevenly full | Within 3 percentage points of the cluster's fullness |
+| 5 | Nodes have uneven work. A write counts as ten reads | Within a fifth of the mean, or 20,000 reads a second |
+| 6 | Nodes have uneven numbers of replicas | Within one |
+
+A chain that is splitting or merging keeps its members, unless a node is drained or its disk is over 70% full.
+
+The last three reasons move replicas within a cell, unless a disk is over 70% full and its cell cannot relieve it.
+
+A disk's fullness is its live bytes as a share of what it can hold above its [reserve](../docs/design/storage.md#a-full-disk), so disks
+may differ in size. A chain's work is its median over two minutes, so nothing moves for a rush of under a minute.
+
+### The speed of copies
+
+A copy comes from a member in the same region, and turns to one as soon as there is one. It runs at `--copy-rate`, and gives way to clients:
+
+| Copy | May slow to |
+|---|---|
+| Any, while it delays syncs or requests | An eighth of `--copy-rate` |
+| A split or merge, while it competes for a core on a node with few clients | A sixteenth of what the first row allows, or 6 MiB a second if that is more |
+| One that repairs nothing, such as a split, a merge or a drain, while it competes for a core on a busy node | A thirty-second of what the first row allows, or 6 MiB a second if that is more |
+
+### Order
+
+The members of a region stand side by side, so that a write enters each region once. A new member joins at the end, and
+the next few views put it in its place. Heads are evened out by work and then by number, within the `--home-region` if
+there is one. Tails are evened out by number.
+
+If `min-replicas` equals `replicas`, no member can change its place, so chains stay in the order that repairs leave.
+
+### Chains that split by themselves
+
+A chain is split once either of these has held for a minute:
+
+- **It is large.** It has over 8 GiB, or has both over 256 MiB and a tenth of an average disk.
+- **It is hot.** It has over 2,000 requests a second, and over 55% of the cluster's. With many nodes, four times an average
+  chain's requests are enough, if that is also half of an average node's work.
+
+A hot chain is split where its requests divide evenly, unless nine tenths of them are for one slot. Each split adds one to
+the setting `chains`. No split starts during a restore or while too few nodes have room for it. Chains merge only [when you ask](../docs/run/growing.md).

@@ -301,3 +301,22 @@ Making the learner wait for its neighbour's proof would have needed a timer, for
 
 `CHAINS=30 WRITES=300 FOR=30m bench/regions calm` at `ead9cac8` carried 1,500 operations a second, with 20 ms of jitter and 0.1% loss. There was no error, view change or election, and the ledgers were correct.
 For six of those minutes, other work overloaded five of its seven cores. The full hour has not been run.
+
+## Details for operators
+
+- Five replicas lie 2+2+1 in three regions, and 3+2 in two. There, the chains that had three members in a lost region wait for an operator, and all do if it had most of the witnesses (M11).
+- If a chain has no member in a region, a node there forwards all its requests, and refuses `DBSIZE`. A large reply then takes a round trip for each MiB.
+  A stopping node that leaves a chain so gives its clients another region's map.
+- After a one-way partition, or on a route that is slower one way, short chains may take writes for up to half a round trip longer than the managers have a majority. Those writes are as safe as any other.
+- A returning region fetches up to a MiB for each chain in each round trip. Once `--node-wait` has passed since the return, a node that has not gained on its chain for ten leases may lose its place to a spare node.
+
+| | Takes | At 80, 160 and 220 ms | At 12, 50 and 60 ms |
+|---|---|--:|--:|
+| A read of a key that is not being written | no trip | 0.4 ms | 0.3 ms |
+| A read of a key that is being written | a round trip to the tail, at most | up to 225 ms | up to 65 ms |
+| A write from the head's region | a lap | 237 ms | 66 ms |
+| A write from elsewhere | a round trip to the head more | 320 to 460 ms | 80 to 128 ms |
+| A write from the head's region, while a region is away | 1.5 round trips between the other two | up to 350 ms | |
+| A `TRANSFER` with no further payee | three writes | 0.9 to 1.5 s | 0.25 to 0.4 s |
+| The longest that a request is held for a chain in trouble | 1.5 s, seven trips and two laps | 3.5 s | 2 s |
+| The longest that a backup's or an archive's cut holds writes | `--hold` and 1.5 trips | 380 ms | 140 ms |

@@ -533,3 +533,56 @@ Machines of 4 cores, with 20 nodes each and 4,096 operations open in each genera
 
 Against that last row, own chains reach only 59% of linear. Those ten machines were a third faster on the same load, so the true share is probably higher; it was not measured.
 An earlier build, on six cores, kept 61% at 32 machines and 43% at 98, with generators that talked to every node.
+
+## Later runs, as the manual gave them
+
+### A thousand nodes
+
+`picket-lab scale --nodes 1000 --chains 16384` runs them as processes. Each figure is the range of three runs on 32 cores, with nearly empty folders in memory, and a light load that was [made lighter after early runs had overloaded the machine](thousand-nodes.md#at-full-size).
+
+| | Measured | Aim |
+|---|---|---|
+| Ready | 14 to 16 s, in 35 GB | 2 minutes, 60 GB |
+| An idle node; the three managers together | 1.2 to 1.3% of a core; 0.7 cores | 2%; 1 |
+| Writes resume after a node's death | 1.1 s | 1.5 s |
+| After a zone's death | **6.0 to 6.5 s** | 5 s |
+| After the managers regain a majority that they lost with 400 chains half told | 2.3 to 2.7 s | 3 s |
+| `picket status`, its page and `CLUSTER SLOTS`, at rest | At most 0.33 s | 1 s |
+| The same, just after a zone's death | **0.8 to 5.1 s** | 1 s |
+
+`CLUSTER SLOTS` is 0.85 MB in a new cluster, and 3.9 MB after a zone's death. A stock client fetches all of it, and the Go client only what has changed.
+
+### Ninety-six machines
+
+Each was virtual, with one core, which also ran a tunnel for its packets. Their speeds can differ twofold. The baseline is the same machines as eight clusters of twelve.
+
+| Clients | Operations a second | Of linear (aim: 90%) |
+|---|---|--:|
+| Keep to a cell (three runs) | 980,000 to 1,015,000 | 118% |
+| Only read in their zone (two runs) | 508,000 to 516,000 | **60%** |
+
+Count on no more than linear, since repairs wear down a new cluster's tidy layout.
+
+One run at 625,000 operations a second lost a machine, then the managers' majority amid a repair, and then all power. **No write was lost or doubled, and no read was stale.**
+These machines were too slow for the latency limits, with a read p99 of 130 to 350 ms, and some reads failed while the dead machine's cell made its copies.
+Every chain had taken a write within 4.8 s of the majority's return, and within 13.6 s of the power's. [The journal](many-machines.md) has the rest.
+
+### Doing it again
+
+`bench/machine` runs one machine's part, without TLS. Set these on every machine:
+
+    export MANAGERS=host1,host2,host3 SEEDS=host4,host5 FOLDER=/data RESULTS=/results NODE_FLAGS="--cache 1GiB --feed-size 256MiB"
+
+    bench/machine manager $N $HOST &      # on three machines, with N from 1
+    bench/machine node $N $HOST &         # on each of 96
+    picket init --managers host1:7100,host2:7100,host3:7100 --nodes 96 --chains 768
+
+    # On each of 24 more, three for each cell. T is a Unix time a minute ahead, to allow for loading.
+    bench/machine load rate $T $I/24 --own-cell --players 19200 --save-bytes 100 --zipf 0 --in-flight 1024 --lanes 2 --warmup 3s --duration 12s
+    bench/machine load peak $T $I/24 --own-cell --players 240000 --save-bytes 100 --rate 625000 --duration 150s --patience 3m
+    picket bench merge peak.*.json
+
+    # On one more, while you break things. It ends with the check of its record.
+    bench/machine record run$T 160s
+
+On one machine, `bench/cells 5 100` compares [the CPU for an operation](cells.md#clients) at two sizes.

@@ -43,3 +43,34 @@ of a slot, and the right password was confirmed when 1 of 12 earlier guesses had
 
 Slots are a separate matter, since a stranger who sends nothing holds one too. A quota for connections that have not logged in would
 just be a smaller thing to fill. So a full node closes the oldest of them instead.
+
+## The limits on strangers
+
+These hold until a client has logged in. Going over one closes the connection.
+
+| | At most |
+|---|---|
+| The time to log in | 30 s |
+| A TLS handshake | about 20 KiB |
+| A request | 4 KiB |
+| Replies that the socket has no room for | 8 KiB |
+
+An HTTP request, such as a web page can send, closes the connection before its body can be taken for commands.
+
+A node checks one password at a time, with 600,000 rounds of PBKDF2-SHA256. So guessing costs it at most one core, and
+all guessers together get about ten tries a second. Hosts take turns. A login, right or wrong, waits up to 5 s behind its
+own host's logins and as long again behind other hosts', and then gets `UNAVAILABLE`.
+
+A name and password that a host has sent before need no hash, and do not wait for other hosts. So a back end connects at
+full speed during an attack from elsewhere, and retrying an outdated password delays nobody.
+
+These hold for HTTP callers on every admin port, and on a manager's first port.
+
+| | At most |
+|---|---|
+| A request's headers | 8 KiB, within 5 s |
+| Its body | 64 KiB, within 10 s |
+| Reading the reply | 2 minutes, plus the length of a profile |
+| Connections, besides nodes' sessions | 256, or 4,096 on a manager's first port. One more closes the longest idle, so health checks still get in |
+
+A manager's Raft port keeps at most 1,024 unidentified callers, each for 5 s, and closes the oldest first.

@@ -423,7 +423,7 @@ The old build ran the drill once, on an earlier day, and failed.
 
 What the nodes did not take, the generator never sent or gave up, with 11,000 to 73,000 timeouts a run. **Purchases are slower here than on `677bd37`,** where their p99 was 65 to 73 ms.
 
-The [jobs](../docs/run/benchmarks.md#jobs) ran ‡ with `RATE=50000 FOR=10s FLAGS="--job-again --job-rate=N"`. The ordinary clients got no error on either build, and no view changed.
+The [jobs](bench-reference.md#jobs) ran ‡ with `RATE=50000 FOR=10s FLAGS="--job-again --job-rate=N"`. The ordinary clients got no error on either build, and no view changed.
 
 | Job, N, `PLAYERS` | Build | Thousands of turns a second | Ordinary read p99, ms | Write p99 | The job's errors |
 |---|---|---|---|---|---|

@@ -213,7 +213,7 @@ needs several machines for each cell before it says anything about the nodes.
 
 ## Doing it again
 
-[docs/run/benchmarks.md](../docs/run/benchmarks.md#where-the-time-goes) has the steps, with this run's flags. The generator was
+[bench-reference.md](bench-reference.md#where-the-time-goes) has the steps, with this run's flags. The generator was
 built from the commit "Spread a part's players evenly over its cell". Allow 25 GB of disk for every 75,000 players, and
 one machine more for every twelve: 40 million need 45 cells and 588 machines. Set the peak's time only once every part has
 loaded, and pack the nodes' records after the check has ended, which we had no time to wait for.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One machine's part in a run on many. docs/run/benchmarks.md has the steps. Nothing is encrypted, so use a private network."""
+"""One machine's part in a run on many. journal/bench-reference.md has the steps. Nothing is encrypted, so use a private network."""
 import argparse
 import contextlib
 import json
