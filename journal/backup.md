@@ -46,7 +46,7 @@ A transfer that was pending at the cut could also stay so for ever, once its oth
 | One that is known nowhere | Pay nothing, and list it | A refund or a payout could each make goods exist twice |
 | A player over 8 MiB | Seal the chain, as for any restore | Several entries in an open chain show half a player, and overwrite writes that come between. A lock on one tag would tax every request |
 
-Measured, once, on two busy cores: with two of five nodes wiped under chains of two, 43 chains were lost, and the first came back as of 0.4 s before the kill. [docs/run/backup.md](restore-cases.md#how-long-it-takes) has the times.
+Measured, once, on two busy cores: with two of five nodes wiped under chains of two, 43 chains were lost, and the first came back as of 0.4 s before the kill. [restore-cases.md](restore-cases.md#how-long-it-takes) has the times.
 Planning that trial showed a wrong guess, that chains are lost one at a time. Each restore would have waited half a minute for every other lost chain's feed, and then asked for `--partial`. Such a chain will have only what the archive has, so the archive is now enough.
 
 What no archive can do: the last second was on those disks alone. The command prints where its knowledge ends, and `--erase` lets the back end's own records fill in before a client looks.

@@ -23,7 +23,7 @@
 
 ## Resuming and replacing
 
-These details lie behind [If it stops](#details-for-operators).
+These details lie behind [what a stopped import does](#details-for-operators).
 
 - A plain import makes a checkpoint every thousand keys or so. After a crash, the keys that it lists as already in Picket
   are at most about a thousand more than `--parallel`, for each master.

@@ -586,3 +586,22 @@ Every chain had taken a write within 4.8 s of the majority's return, and within 
     bench/machine record run$T 160s
 
 On one machine, `bench/cells 5 100` compares [the CPU for an operation](cells.md#clients) at two sizes.
+
+## The sizing
+
+[The manual](../docs/run/scaling.md#sizing-the-real-2-tb) once took 118 µs an operation from the first run at full size, whose 135 nodes each had so few requests that
+hardly any shared a packet. That made 74 cores, machines of 16, 42 `i3.2xlarge` and $28,000 a month. It was the wrong figure for 21 machines, and a run on that many now
+stands in its place. The disks then decide the count, and 21 `i3.2xlarge` are enough: with a zone lost, each holds 1.15 TB and a feed of at most a sixteenth of its 1.9 TB.
+
+**Measured** in [that first run](#forty-million-players), and not since: 2.6 KB of cache and 1.9 KB of tables a player, and 0.5 KB out of a node and 0.3 KB in for an operation with small saves.
+The tables grew by 137 bytes a write, before request IDs had [files of their own](request-id-files.md), so that is now an upper bound. A node's folder reached 3.7 KB a player, with its log and its feed.
+A replica's 750,000 keys were copied in 11 to 22 s, and with the first store 4.9 GB in 36 s. With small saves, 35 MB/s crossed zones at the peak, in 630,000 packets, which makes 0.07 GB/s with their headers.
+
+**Reasoned:**
+
+- A write crosses zones on its way to the head two times in three. The head then sends it to four members, of which 3.2 are in other zones on average if they lie 2+2+1.
+  So 26 MB/s of saves become 0.10 GB/s, and 0.17 with the rest.
+- A replica takes about a minute to copy, and a cell shares a lost machine's 95. A restart loads a node's 650,000 active players, with at most about one read each ([measured far smaller](warm-restarts.md)).
+- A machine reads its disk 2,300 times a second for saves, and 1,100 for returning players; with a zone lost, 3,400 and 1,200.
+- DynamoDB's reads take three units for a save and one for any other. Its writes take eight for a purchase and four for a credit, as transactions that include their request ID, and 11 for a save.
+  Its prices are for N. Virginia, from a transcript of October 2026.
