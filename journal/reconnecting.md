@@ -50,8 +50,9 @@ Three idle nodes shared the cores. Each figure is one run: the hellos that were 
 
 An idle node thus takes longer over a crowd than it did with no turns. It cannot see what else needs the machine's cores, so it leaves half.
 
-**The crowd above, on eight cores** (six for nine nodes), all got in. With one turn that took 14.7 s, and the players' worst read and write 15 and 28 ms. With two it was 14.3 s, 19 and 36 ms, so the turns are not what limits it.
+**The crowd above, on eight cores** (six for nine nodes), all got in. With one turn that took 14.7 s, and the players' worst read and write 15 and 28 ms. With two it was 14.3 s, 19 and 36 ms, and in a second run 16.6 s, 23 and 35 ms.
+So the turns are not what limits it; most likely the crowd's own two cores are.
 
 Also held: a newcomer, an old connection and `picket status` after 2,500 silent, half-sent, unfinished or plain handshakes with `--max-clients 2000`; SIGTERM amid a queue;
-sessions of TLS 1.2 and 1.3, which resume before a reload and not after; the drills `kill`, `stall` and `full-disk`.
-Not tried: over 10,000 clients, a node of one core, and the drills `overload` and `greedy`.
+sessions of TLS 1.2 and 1.3, which resume before a reload and not after; the drills `kill`, `stall` and `full-disk` before the mend, and `overload` and `greedy` after it.
+Not tried: over 10,000 clients, and a node of one core.

@@ -145,3 +145,14 @@ So the empty calls are many and cheap, and none was removed. What costs is each 
 
 With 1,000 connections, a packet each way for every request is a third of the CPU. Four claims that each read of a socket looked at, all out of the cache, were 1.9% of that profile, and are now skipped.
 In turn that gave 24,500, 24,000 and 26,300 operations per CPU second against 24,200, 24,700 and 24,500, which is within the noise. **The aim of 1.6 times `e1856781` is still missed.**
+
+## Skipped beats, tested by someone else
+
+The worse p99 on crowded cores did not show again. Five nodes and their load of 100,000 operations a second shared four cores of a busy machine, for 8 s a run, in alternating pairs.
+
+| | Reads' p99, ms | Cores of the servers |
+|---|---|---|
+| a4e8176f | 4.4, 2.6, 3.9 | 1.63, 1.55, 1.68 |
+| 494e3bfb, which has skipped beats among many other changes | 2.9, 2.5, 3.8 | 1.33, 1.29, 1.54 |
+
+The p99 of the median second was no better: 2.3, 2.5 and 4.0 ms before, and 3.0, 2.5 and 3.8 after.
