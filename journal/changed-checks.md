@@ -510,24 +510,25 @@ Each part's tester read its author's changes. `node/rounds_test.go` stays looser
 ## With the packages, the day's books and starved nodes
 
 The last column is the author's own account, unless it names a second reader.
+A longer wait in `awaitEven`, and more cores for `TestALeavingNodeSendsItsClientsElsewhere`, were both taken back at the second reading.
 
 | Check | Change | Strictness |
 |---|---|---|
-| `TestAgainstModel` | Its disk now lists a name once ([why](bugs/model_disk_lists_a_name_twice.md)). It also draws 1 or 64 open blob files | As strict: no step, check, limit or seed changed. The failure was the test's own |
-| A lane that withholds maps (`lab/fault/terms.go`, for `moment`) | Passes news of a later term | As strict: with no election it holds the same bytes. Before, an election hung the staging |
-| `awaitEven` | Waits out A8's rest once, if a node was removed as slow in the last 60 leases, and then has its two minutes again | **Longer in that case only.** The old limit left 30 s beside the 90 that A8 may take. No claim changed. That branch has not been run |
-| `TestALeavingNodeSendsItsClientsElsewhere` | Has six cores of its own, where it had three | **More room, and no cure.** No assertion, load or limit changed. It holds each change of view to W7's 1.3 s. On two cores beside four busy loops it still fails, as newcomers join |
-| Drills `alike` and `late` | `alike` also keeps every core busy, and `late` also starves a node | `alike` is stricter. `late` only reports how the starved node was judged, and checks the record meanwhile |
-| `TestExamplesEndWhenNodesDie` | With no node left, `buy.ts` must say `Unavailable`, and not `InDoubt`, since the package knows that it sent nothing. The Python story calls the package's `Store` | Asks something else. `TestPackagesJudgeEachReply` and `TestPackagesLoseAndDoubleNothing` check when each of the two is said |
+| `TestAgainstModel` | Its disk now lists a name once ([why](bugs/model_disk_lists_a_name_twice.md)). It also draws 1 or 64 open blob files | No step, check, limit or seed changed for the mend. The failure was the test's own. Second reader, of the mend: as strict |
+| A lane that withholds maps (`lab/fault/terms.go`, for `moment`) | Passes news of a later term | Second reader: as strict. It passes only a term, never a map or a confirmation, and `TestDrillsCatchBrokenLeases` still catches all five |
+| Drills `alike` and `late` | `alike` ends with busy cores, and `late` with a starved node | Second reader: stricter. The earlier parts run as before. `late` only reports how the starved node was judged |
+| `TestExamplesEndWhenNodesDie` | With no node left, `buy.ts` must say `Unavailable`, and not `InDoubt`, since the package knows that it sent nothing. The Python story calls the package's `Store` | Second reader: as strict. The program must still end, and its output must now begin with the one right error, where before it had only to contain one |
 | `buy.py` and `buy.ts` | Left `.ci/unlinted` | Stricter |
-| `TestScenarios/transfer` | A transfer with no give was an error, and is now allowed. The line checks that one with no away key is refused | As strict |
-| `eval_test.go`, a script as a transfer's step | Was refused, and is now allowed away. The line checks that one on a home key is refused | As strict |
-| The simulator's trades and gifts | On a third of the seeds, two thirds of them do the same with no give, or by a script | The checks are unchanged. `M5 outnumber every earlier view` is now caught by seed 2579, not 1555. The other 96 mutants whose seeds are affected keep them |
+| `TestScenarios/transfer` | A transfer with no give was an error, and is now allowed. The line checks that one with no away key is refused | Second reader: as strict |
+| `eval_test.go`, a script as a transfer's step | Was refused, and is now allowed away. The line checks that one on a home key is refused | Second reader: as strict |
+| The simulator's trades and gifts | On a third of the seeds, two thirds of them do the same with no give, or by a script | Second reader: as strict, by reading. The checks are unchanged. `M5 outnumber every earlier view` is now caught by seed 2579, not 1555. The other 96 mutants whose seeds are affected keep them |
 | The simulator's lanes | In one story of eight, clients set deadlines | No other catching seed of P1 to P4 is among those |
 | `TestTheFeedShowsEachUseOfAnIDOnce` | Compared whole structs, which now also hold the receipt | It compares the same two fields by name |
 | `awaitTraffic` in test/ | Three functions took the first line of `picket bench`'s standard error for the start of traffic. They now pass over the estimate before it | `TestBenchThroughKills` failed once before that, for this reason |
 | `strain_patches_of_saves_fail_writes.py` | Became `TestAPatchIsChargedForItsWholeValue` | Its bug is mended |
-| `batch_test.go` | The blind replica misses every `Peek` too | `MGET` is now compared with the general path |
+| `batch_test.go`, `window_test.go` | The blind replica misses every `Peek` too, so that `MGET` is compared with the general path | Second reader: as strict |
+| `TestABackupOfFormat8PaysNoTransferTwiceAfterASplit` | Waited for status to be well after a partial restore, which a blind spot now prevents | It waits until the blind spot is the only problem, keeps its checks, and then wants all to be well after `picket chain trust-ids` |
+| Two new tests of handshakes | Build their `handshakes` with new fields | The same assertions |
 | `TestOnlyTheFlowOfWritesIsHeldBack`, `rounds_test.go` | Follow a rename, `Hold` to `SetPace` | As strict |
 | `TestAnErasureShowsOnlyItsOwnRequestInTheFeed`, `TestSettingsChangeAndANodeIsForgotten`, `TestBackupToS3`, `TestAnArchiveThatHasMissedAMergeGoesOnFromANewSnapshot`, `TestTryReadLeavesTheDiskAlone`, `TestTheSharesOfFilesLeaveSomeOver` | More checks | Stricter |
 | The tests that run the manual's examples | Unchanged, but the shorter manual has fewer examples: the guide lost its drop, `WATCH`, `XREAD BLOCK` and some repeats and reads | They send fewer commands |

@@ -72,7 +72,7 @@ Tests send random sequences of commands, in RESP2 and RESP3, to Picket's executo
   A node that is new, has a new address, or starts on a copy of its folder, covers every chain for an hour. A tour of one replica of each master meets every key while the map stays the same.
 - **Connections.** `MOVED` comes only in a stopping node's last three seconds, and after the first it spares a client that seems to have no map. `PICKET DIRECT` still forwards the feed.
   If a chain loses a member while a key is being written, a read of that key with many replies behind it gets `UNAVAILABLE` after 20 ms.
-  At `--max-clients` a node closes the oldest connection that has not logged in, or else says `ERR max number of clients reached`. It runs one TLS handshake at a time for every four cores.
+  At `--max-clients` a node closes the oldest connection that has not logged in, or else says `ERR max number of clients reached`. It runs one TLS handshake at a time for every two spare cores, and the newest goes first.
   A slow client's connection is closed if the rest of its reply [outgrows the disk](spools.md#the-rules).
 - **Figures.** `INFO keyspace` counts in `expires` the keys that have a field with a deadline, and beyond 10,000 estimates it and `avg_ttl`. In `commandstats`, `EVALSHA` counts as `eval`, and a transaction as one `exec`.
   `MEMORY USAGE` samples 64 members, or up to 4,096. `CLUSTER SLOT-STATS` walks the slots' keys, and gives up after 1.5 s.

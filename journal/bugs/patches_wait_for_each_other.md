@@ -7,3 +7,4 @@
   a patch ahead of them never began. Nor did any other patch of a large value on that node.
 - **Mend.** The limit does not apply to a connection's first write while later ones of that connection are under way.
 - **Test.** `TestAPatchIsNotHeldUpByThoseThatWaitBehindIt` hangs without that.
+- **Left** (reasoned, not run). A client that reads large replies slowly can delay other clients' patches of large values, until it has read them or is cut off.
