@@ -63,7 +63,7 @@ func (r *run) stallOnce(victim *cluster.Process, lasts time.Duration) (prompt bo
 
 var lateNode = Drill{
 	Name:    "late",
-	Summary: "A disk stays slow, then a link; a node keeps pausing, and one is starved of CPU. Each steps aside. Then the managers lose their majority while a node is aside",
+	Summary: "A disk stays slow, then a link, and then a node keeps pausing. Each steps aside. The managers lose their majority while a node is aside. Last, a node is starved of CPU",
 	nodes:   9,
 	rate:    4000,
 	script: func(r *run) {
@@ -80,12 +80,14 @@ var lateNode = Drill{
 		r.keepPausing(victims[2])
 		r.awaitAllWell()
 
-		r.starve(victims[4])
-		r.awaitAllWell()
-
 		r.loseMajorityBeside(victims[3])
 		// On a noisy host M6 may be the first to find any one of them. It would find most without A1, too.
 		r.claim(history.Recovers, "a late node leaves on its own word").Case(r.anySteppedAside(victims[:4]), "none of %v did", group(victims[:4]))
+
+		// This comes last, since the node may be judged just after its cure, and no view may be under way as the majority goes.
+		r.heal()
+		r.awaitAllWell()
+		r.starve(victims[4])
 	},
 }
 
@@ -183,15 +185,11 @@ func (r *run) keepPausing(victim *cluster.Process) {
 
 var alike = Drill{
 	Name:    "alike",
-	Summary: "All cores are busy, then all disks stall together, and then all are slow. No node steps aside",
+	Summary: "All disks stall together, then all are slow, and then all cores are busy. No node steps aside",
 	rate:    4000,
 	script: func(r *run) {
 		r.wait(learnsPace)
 		began := history.Now()
-		all, _ := r.cores()
-		stop := r.crowd(all, all.Count())
-		r.sleep(4)
-		stop()
 		for _, lasts := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 800 * time.Millisecond} {
 			r.holdSyncs(r.nodes(), lasts)
 			r.wait(lasts + time.Second)
@@ -201,6 +199,13 @@ var alike = Drill{
 		slowed := history.Now()
 		r.sleep(6)
 		r.figure("A probe's write takes", "%v, against %v at first (medians)", r.medianWrite(slowed, history.Now()), r.medianWrite(r.timeline.start, began))
+		// This comes last, since it raises the nodes' limits (A1) and would excuse them from the stalls.
+		r.setDisks(r.nodes(), fault.Disk{})
+		r.event(cure, "every disk is quick again")
+		all, _ := r.cores()
+		stop := r.crowd(all, all.Count())
+		r.sleep(4)
+		stop()
 		removals := slices.DeleteFunc(r.removalsSince(began), func(each removal) bool { return r.hostExplains(each.at) })
 		r.claim(history.Recovers, "nodes that are slow together keep their places").Case(len(removals) == 0, "%v", removals)
 	},
