@@ -10,7 +10,7 @@ MOST_PROFILES = 60
 # The first pattern that matches a stack decides. A stack has a function on each line, the innermost first.
 IN_THE_KERNEL = r"\A(?:internal/runtime/syscall|syscall\.|golang.org/x/sys/unix)"
 PURPOSES = [(purpose, re.compile(pattern, re.S)) for purpose, pattern in (
-    ("sending: calls on sockets", IN_THE_KERNEL + r".*(?:/transport\.|\nnet\.\()"),
+    ("sending: calls on sockets", IN_THE_KERNEL + r".*(?:/transport\.|/eventloop\.\(\*socket\)|\nnet\.\()"),
     ("disk: the log's calls", IN_THE_KERNEL + r".*/store/wal\."),
     ("disk: calls on blob files", IN_THE_KERNEL + r".*/store/blob\."),
     ("disk: calls on the feed's files", IN_THE_KERNEL + r".*/store/feed\."),
