@@ -97,6 +97,7 @@ A node had about 1,400 operations a second, and logged about 280 entries. For ea
 packets, and made 0.95 writes to its disk: nearly five for each entry. The disks took 3.4 KB an operation, about 13 times
 the entries' own bytes, since each small write fills whole pages (reasoned). They made 1.5 reads for each save that was
 read. Polling, sleeping and waking were 28% of Picket's CPU, and the log's calls 20%.
+In this entry, polling and waking include the event loop's calls on sockets, which the rig [has since told apart](twenty-one-machines.md#where-the-new-builds-time-goes).
 
 ### A stalled disk makes a node silent
 
