@@ -97,6 +97,7 @@ A node had about 1,400 operations a second, and logged about 280 entries. For ea
 packets, and made 0.95 writes to its disk: nearly five for each entry. The disks took 3.4 KB an operation, about 13 times
 the entries' own bytes, since each small write fills whole pages (reasoned). They made 1.5 reads for each save that was
 read. Polling, sleeping and waking were 28% of Picket's CPU, and the log's calls 20%.
+In this entry, polling and waking include the event loop's calls on sockets, which the rig [has since told apart](twenty-one-machines.md#where-the-new-builds-time-goes).
 
 ### A stalled disk makes a node silent
 
@@ -213,7 +214,7 @@ needs several machines for each cell before it says anything about the nodes.
 
 ## Doing it again
 
-[docs/run/benchmarks.md](../docs/run/benchmarks.md#where-the-time-goes) has the steps, with this run's flags. The generator was
+[bench-reference.md](bench-reference.md#where-the-time-goes) has the steps, with this run's flags. The generator was
 built from the commit "Spread a part's players evenly over its cell". Allow 25 GB of disk for every 75,000 players, and
 one machine more for every twelve: 40 million need 45 cells and 588 machines. Set the peak's time only once every part has
 loaded, and pack the nodes' records after the check has ended, which we had no time to wait for.
