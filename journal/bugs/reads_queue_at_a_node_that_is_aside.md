@@ -16,15 +16,15 @@
 
 ## Measured
 
-Nine nodes on six shared cores. A node's syncs are held for 3 s, and all that it sends on the links that it has dialled takes 40 ms longer. That delay stands in for a busy machine
+Nine nodes on four to six shared cores. A node's syncs are held for 3 s, and all that it sends on the links that it has dialled takes 40 ms longer. That delay stands in for a busy machine
 and for the peak's rate. Each figure is the slowest read of one stall, in ms. No read failed, and the generator's checks passed.
 
 | | Before | With the fix | Without it, but with a sixteenth made the whole |
 |---|---|---|---|
-| The generator, 36,000 operations a second | MB | MA | 93, 84 |
-| The Go client, 20,000 reads a second | GB | GA | |
+| The generator, 36,000 operations a second | 1,425, 2,474, 1,303, 1,417 | 85, 92, 125, 94 | 93, 84 |
+| The Go client, 20,000 reads a second | 1,754, 10, 11, 1,782 | 91, 137, 103, 105 | |
 
-The last column shows that the window is what made the queue. The Go client escapes when its refresh happens to come early. The fix has not run on real machines.
+The last column shows that the window is what made the queue. In two stalls the old Go client felt nothing at all, probably since it reads from only eight of nine nodes. The fix has not run on real machines.
 
 ## What is left
 
@@ -36,3 +36,6 @@ But the serving node answers clean reads without a look at their credit, and so 
 
 In the same run, a node whose host took half its cores left three times in 35 s. The back-off did as A7 says: its terms were 1, 2 and 4 s, and it was out for 2.9, 2.2 and 5.2 s.
 Another node's terms were 1 and 2 s, and it was out for 1.2 and 2.0 s. Nothing was changed. Such a node passes for quick while it has little to do, so it takes several strikes to keep it out for long.
+
+In another run, a node with a delay of 40 ms was released as the copies that were to replace it began, and left again 0.4 s later. That is not mended, and its cause is not known.
+Either it had too few peers to judge by, or the copies made its peers slow too. To keep the last judgment while there are too few would never release a node that has lost all its chains.
