@@ -10,6 +10,14 @@ In each round of 5 ms a node has one exchange with its peers, and one sync ([sch
 From format 9 on, the messages for one peer share a frame (`peer/packed.go`). The peer runs them in groups of 16, and first fetches the memory
 that a whole group will need (`node/ahead.go`, [write-path.md](write-path.md)).
 
+A round begins with an *exchange*. The replicas hear of the last sync, and make its keys dirty. Their marks and the new entries leave in one packet
+for each peer, and the tails' commits come straight back. So a key is dirty for one round trip. The next sync begins a third into the round, when
+all members have those entries. Until then, new entries leave once a beat (`peer.Pace`). The replicas of a line hear of a sync at once, and so do all if it has missed its exchange.
+
+A shared connection that brings only writes is read once in a round, just before the exchange, so that its writes run together.
+Commits, questions to the tail and lease messages never wait for a round. A caller who waits for each reply never waits for a beat, unless its
+pipelines are long and vary in size. Many connections that each send little are read at intervals of up to 1 ms.
+
 ## Reads
 
 [read-path.md](read-path.md) has the design and costs of gathered reads. This is how a pipeline of reads of a hot key meets the tail's standstill (R6):

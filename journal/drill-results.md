@@ -62,3 +62,74 @@ A chain counts as half told only if one member had the new view before the kill 
 
 CI runs the drills a few at a time, each on cores of its own: 5, or 8 to 12 for `moment`. `overload`, `greedy` and `hot-key` get the whole machine.
 In `picket-lab scale`, each node has two threads, and a lower priority than the managers.
+
+## What each drill claims
+
+Every drill checks promises 1, 2, 3, 5 and 6, and the table says what each adds. The load is usually 500 operations a second for each core,
+and `--load-of 32` gives that of 32 cores, as in CI. An aim is stricter than its promise, such as 3 s where the promise is 10 s.
+
+| Drill | What it does, and what must hold |
+|---|---|
+| `moment` | The managers lose their majority while 400 chains change views, and amid moves of heads. Whole chains give no error, short ones refuse writes, reads of clean keys stop for at most 2 s, and writes resume in time (promise 4) |
+| `kill` | One node dies with its watcher, as on a dead machine, then two, then one with the leading manager. Other chains give no error |
+| `crash` | A node's process is killed while its watcher lives: one, two, and one that starts again at once. Its mates get proof, and writes wait for no lease |
+| `pause` | Nodes and the leader are frozen, past the lease and around its end |
+| `partition` | A node is partitioned from all, in each direction, from a neighbour or from the managers. The cluster is split in two |
+| `regions` | Of three [regions](../docs/run/regions.md), one is partitioned. Then one is killed, and the managers lose their majority |
+| `survivor` | Four disks of five are destroyed and declared lost, for each survivor |
+| `takeover` | The managers reach only one or two members, while the rest run on. Either the rest keep reading or the few take over, never both |
+| `node-disk` | Nodes start on empty and old disks. Nothing is served while the only good disk is away |
+| `manager-disk` | Managers start on empty and old disks. A majority that has forgotten views elects nobody |
+| `blackout` | Everything is killed at once: at rest, in a repair, and during the recovery |
+| `full-disk` | One disk fills, then all. The node acknowledges nothing more, stops, and says why |
+| `flipped-bits`, `rot` | Bits flip in logs, tables and blobs, in `rot` on all five nodes at once. The damage is found and repaired |
+| `stall` | One disk after another stalls. Its node steps aside, no write fails, and it returns with no copy |
+| `late` | A node with a slow disk steps aside, and so does one with a slow link. It reports on one that keeps pausing. The managers lose their majority while a node is aside. Last, it reports on one that is starved of CPU |
+| `alike` | All disks stall together, then all are slow, and then all cores are busy. No node steps aside |
+| `slow` | A slow disk and a late node are removed, and stay out while they are slow |
+| `stutter`, `lossy`, `cut-link` | A node keeps freezing, loses 15% of its packets, or loses one link. It is removed, it stays out, and status says why. No other node is removed, unless [the host stopped it](../docs/design/drills.md#a-noisy-host) |
+| `clock` | One node's clock jumps a year ahead and back. No rental ends early, beyond [the bound](../docs/use/expiry.md#wrong-clocks) |
+| `overload` | Clients send twice the capacity. Nobody gets an error, writes keep their order, memory is bounded, and no view changes |
+| `greedy` | The same holds beside floods, large values and clients that stall. Only the stalled clients are disconnected |
+| `hot-key` | One key takes 50,000 TXNs a minute, then ten times that, under saturating reads |
+| `sell-out` | A drop of 100 takes 50,000 TRANSFERs a minute while its head is killed. It sells exactly 100 |
+| `catch-up` | A copy survives the death of its source, its target and the managers |
+| `repair` | Two nodes of nine are destroyed. Most others share the copying, and the shortest chains go first |
+| `feed` | Each [feed](../docs/use/feed.md) is followed, and a player [erased](../docs/run/erasing.md), through many faults. The feed has every request once and in order, and no export or reply shows erased data |
+| `grow` | The cluster [doubles](../docs/run/growing.md) and shrinks back with no failed request. In between, nodes and managers die amid moves |
+| `chaos` | Storms of overlapping faults strike. Writes resume within 10 s of each |
+
+## How each promise is checked
+
+| Promise | Check of the probes' record |
+|---|---|
+| 1. No lost write | At the end, each replica has the receipt of every acknowledged write |
+| 2. Linearizable | Porcupine checks each account. A write that got only `UNAVAILABLE` or `MOVED` has left no receipt |
+| 3. Fenced | A running node's view never goes back. Only a node with a lease serves reads, and only the head takes writes. No leading manager forgets a view or issues its number twice. One request in five is checked, between two `PICKET VIEW`s |
+| 5. At most once | Each receipt is for its amount exactly once, and every repeat gets the first reply |
+| 6. Transfers | Each transfer ends without being sent again, its outcome never changes, and every replica's goods add up |
+| [Expiry](../docs/use/expiry.md) | No rental goes over 10 ms early, none comes back, and all that are due go |
+
+A drill also fails if no request tested one of its claims, if a chain had too little traffic or was not audited, if a
+reply is undocumented, or if Porcupine gives up. The checker is itself tested on [bad histories](../internal/lab/history/check_test.go),
+on [a cluster whose disks are rolled back](../internal/lab/drill/drill_test.go), and on [five broken lease rules](../internal/lab/drill/mutants_test.go).
+
+A broken link silently holds bytes back, and delivers them when it heals. A lossy link stalls as TCP would: for 200 ms, and
+twice as long at each repeated loss. Clients reach both sides of a partition.
+
+## Weak spots
+
+- At full size, `hot-key` keeps every promise, but [misses its aim](hot-keys.md#one-mechanism-in-the-gate) that
+  pipelined reads keep 90% of their rate. So it passes only with `--no-aims`. CI runs it at a twentieth of that size.
+- A killed tail is noticed within about 140 ms under load, and 375 ms otherwise. If the managers have no majority, a key
+  that is written 30 times a second is then left unreadable about half the time.
+- `overload` and `greedy` need a disk of their own: if it stalls for over a second, writes fail and members are removed.
+  A node that gets no CPU for two leases is removed too.
+
+## A thousand nodes
+
+    picket-lab scale --nodes 1000 --chains 16384 --dir /dev/shm
+
+This starts the nodes in three zones, and measures their start, their cost at rest and the status. It then kills a node,
+plays `moment`, and kills a zone, and prints how soon writes resume after each. The victims' chains and one in 128 of the
+others have probes. It needs Linux, 32 cores and 80 GB, and CI does not run it. [The journal](thousand-nodes.md) has the results.

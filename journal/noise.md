@@ -55,3 +55,14 @@ a refusal from the start of the outage. Neither claim has been changed.
 - Once writes resumed after 3.2 s, against the aim of 3 s, while a test ran on the same cores. Every other claim of that run held.
 
 **Lines.** About 380 in the drills for the noise, the probes and the end of a failure.
+
+## The stalls
+
+Every drill pins a probe to each of its cores, in a process of its own, and notes each stall of 50 ms or more. The simulator plays the same faults,
+and excuses no removal. `--noise SEED` adds one stall every 1 to 3 s:
+
+| Share | Stall |
+|--:|---|
+| 70% | One node or manager is frozen for 50 to 400 ms |
+| 20% | Every node's syncs are held for 200 to 800 ms. The managers' are not |
+| 10% | Every node and manager is frozen for 800 ms, while the clients go on |

@@ -188,3 +188,77 @@ These are simulated times, with 0.5 ms a hop, 2 ms a sync, 0.5 s a copy and no e
 L3's wait after start-up is checked against the promises that the node's
 earlier processes made, since a stale read hardly ever follows from leaving it out: a restarted node is seldom the only member kept.
 Reserving a panel's number (M3) has no mutant, since it takes two restarts amid changes of witnesses and then an old disk. `internal/protocol/notes` has a test for it.
+
+## All the stories
+
+[`internal/lab/sim`](../internal/lab/sim) runs the shipped packages `chain`, `flow`, `dirty`, `question`, `lineage`, `timeofday`, `duty`, `arbiter`,
+`command`, `transfer`, `move`, `plan`, `notes` and `lane`, in one goroutine.
+
+The main story draws 5 to 10 nodes, 2 or 3 chains of five, `min-replicas` 1 or 2, either value of `short-chain-writes`,
+and the speeds of the network and the disks. The managers are one register that has a majority or not.
+In every story, three seeds of seven keep the planner's shapes, two have only lines, and two draw a shape for each view.
+
+Clients buy, credit, read and rent. They repeat request IDs, keep sending to deposed heads, and append to a stream with
+`WATCH` and `EXEC`. In half of the seeds they also trade across chains, at times with fees and further payees.
+
+For about seven leases the story injects its own mix of these faults, often at the very step in which a view is issued:
+
+| Part | Faults |
+|---|---|
+| Network | Loss, delay, repeats and reordering; links broken one way or both; partitions, with the manager on either side |
+| Processes | Crashes, up to all at once; pauses, also in the middle of a read; SIGTERM; drains |
+| Disks | Unsynced writes dropped; old, empty, slow and overloaded disks; `node lost`, and the node's return |
+| Clocks | Rates at either end of the stated ±1%; one node's time of day off by up to a year; all slewed or stepped together |
+| Manager | Its majority lost at any step, with a batch of views in doubt, or told to only some nodes |
+| Arbiters | Most of a chain partitioned from the leader, with each arbiter on either side or both; crashes; changing witnesses |
+
+A disk is spared only if it is the last of a current view to have kept every write.
+
+These are the other stories. The letters and numbers name [rules of the protocol](../docs/design/protocol.md).
+
+| Story | Seeds | What happens | What must hold |
+|---|---|---|---|
+| Pipelines | all | Clients pipeline requests, and retry as stock libraries do (P1 to P5) | What succeeded is in order and applied once. What was refused is absent |
+| Managers that forget | 1 in 2 | Three managers, on a small model of Raft, crash and return on old or empty disks. Witnesses change and lose their notes (M3 to M5) | A leader has every committed entry, unless the witnesses forgot too. It then raises the alarm once a node knows better, and a rebuild keeps every promise |
+| Faults that do not end | 1 in 8 | Nodes and managers die for good, or the leader stays partitioned | Writes resume within 10 s |
+| Old disks | 1 in 8 | Everything stops, most nodes start on old or empty disks, and the true disks turn up late | No node drops the last copy of an acknowledged write, unless it has set it aside (C7) |
+| Damaged logs | 1 in 4 | Crashes and power failures spoil log records (D4) | The main story's checks hold. A log waits only if no member can show what has committed |
+| Restarts from most disks | 1 in 8 | The power fails under `restart-from=most`, and some nodes stay away (C8) | The main story's checks hold |
+| An operator | 1 in 8 | Amid faults, the lease, `replicas` and `min-replicas` keep changing, and lost nodes are forgotten (L7, L8, M8) | The main story's checks hold, and every chain reaches the last sizes |
+| The feed and erasing | 1 in 4 | One client follows the [feed](../docs/use/feed.md) from any replica, while another [erases](../docs/run/erasing.md) a player | The reader gets every committed entry once and in order |
+| The time of day | 1 in 16 | Clocks drift, creep and jump while nodes restart, and are wrong at a start of all (E1) | No rental ends early, and drift alone causes no doubt |
+| A chain's end | 1 in 64 | A chain goes on without one disk, and then splits, retires or goes. That disk returns, whole or damaged (C9) | Its writes are kept, and their slots are halted. A needless copy is dropped |
+| Managers rolled back | 1 in 8 | A chain changes behind partitions. The managers then return to any earlier state, and hear only the nodes that know no better (M11) | No view takes the number of one that has opened |
+| Proven exits | 1 in 128 | Watchers prove crashes, some after the node is back, and firewalls refuse connections to nodes that run. Then managers forget (L13) | Only a process that has ended loses its promises, and it costs its chains no lease |
+| A namesake | 1 in 256 | After a rebuild and a split, a disk returns with an earlier chain under the new chain's ID (M12) | That copy is set aside whole, and halts nothing |
+| Rare cases | 1 in 256 | One of six cases that chance seldom brings, such as a takeover while the witnesses change (C3, L8, M4, M11, V7) | The main story's checks hold |
+| A late mount | 1 in 128 | After a power cut one node starts on an empty folder, and the others on old disks (C3) | The main story's checks hold |
+| Shared clocks | 1 in 32 | Machines run several nodes, and under half have a wrong clock. Right ones die, and then all boot one by one (E1) | No rental ends early, and no node asks for the operator |
+| Stepping aside | 48 of the first 768 | Disks stall or stay slow, links lag and nodes pause: alone, all together, at the floor, and amid an outage, faults, moves and regions (A1 to A8) | Only the late node leaves, no write is in doubt for that, and it returns after its term with no copy |
+| Three regions | 1 in 64 | Round trips take up to 240 ms, and a region is partitioned or killed. Then a region turns slow, or a node loses large packets | Distance makes no node look sick (M9), the other regions serve again, and a member that stops its chain stays out (M10) |
+| Splits and merges | 1 in 128 | The number of chains keeps changing amid faults and transfers (S1 to S9) | A slot has one owner, which has all that clients have seen. Moves end, and every wallet is exact |
+| Moves with setbacks | 1 in 256 | A split meets damage, a full disk, a flood of writes, and an operator who keeps taking it back (S2, S10) | It waits, is called off or catches up, and a slot still has one owner |
+
+To play the last story alone, run `go test ./internal/lab/sim -run TestMoves -move-seeds 1000`.
+
+## What is checked
+
+- **All six [promises](../docs/use/promises.md).** Porcupine checks each account, and all goods are accounted for. No replica answers a
+  read once a view without it has opened. In a manager outage, a chain with one or two silent members keeps its leases,
+  and a view that any node holds reaches every replica.
+- **[Expiry](../docs/use/expiry.md).** No replica shows a rental as gone before its deletion has committed. With at most one wrong
+  clock none goes early, and a recovered chain deletes what is due.
+- **Recovery.** In some seeds, balancing must end, and the chains must outlive the death of as many nodes as they can spare.
+
+## Larger clusters
+
+`TestTheMomentAtFullSize` runs 400 chains on 2,000 nodes and 100 machines. Four machines die, and the manager loses its
+majority for ten leases, while at least 30 chains have members in two different views. Whole chains must serve, short
+ones must refuse writes, and no healthy member may be removed.
+
+`TestSeedsWithManyWitnesses` plays seeds on twelve nodes, where one survivor takes over with no operator (V7, M11).
+
+## Catching seeds
+
+A mutant first tries its seed in `testdata/catching-seeds`, which `-long -remember` brings up to date, and then seeds that play
+the same stories. Most are caught in the first few hundred.
