@@ -590,8 +590,9 @@ On one machine, `bench/cells 5 100` compares [the CPU for an operation](cells.md
 ## The sizing
 
 [The manual](../docs/run/scaling.md#sizing-the-real-2-tb) once took 118 µs an operation from the first run at full size, whose 135 nodes each had so few requests that
-hardly any shared a packet. That made 74 cores, machines of 16, 42 `i3.2xlarge` and $28,000 a month. It was the wrong figure for 21 machines, and a run on that many now
-stands in its place. The disks then decide the count, and 21 `i3.2xlarge` are enough: with a zone lost, each holds 1.15 TB and a feed of at most a sixteenth of its 1.9 TB.
+hardly any shared a packet. That made 74 cores, machines of 16, 42 `i3.2xlarge` and $28,000 a month. It was the wrong figure for 21 machines, and the 20 µs of [a run on that many](twenty-one-machines.md) now
+stand in its place. They leave out that run's tunnel, which took 15 to 16 µs more. Even with it, a machine would use under two cores with a zone lost.
+The disks then decide the count, and 21 `i3.2xlarge` are enough: with a zone lost, each holds 1.15 TB and a feed of at most a sixteenth of its 1.9 TB.
 
 **Measured** in [that first run](#forty-million-players), and not since: 2.6 KB of cache and 1.9 KB of tables a player, and 0.5 KB out of a node and 0.3 KB in for an operation with small saves.
 The tables grew by 137 bytes a write, before request IDs had [files of their own](request-id-files.md), so that is now an upper bound. A node's folder reached 3.7 KB a player, with its log and its feed.
