@@ -79,7 +79,7 @@ A clean read thus takes no lock of the replica's, and wakes no other goroutine. 
 A reply of over 64 KiB is made outside the event loop.
 
 A read of a dirty key becomes a `call`, as a write does, and waits in `chain.Replica.Await` while the connection goes on.
-It waits for the commit, or for the tail to say its commit point (`chain/answer.go`; [the protocol](../docs/design/protocol.md#reads) draws this).
+It waits for the commit, or for the tail to say its commit point (`chain/answer.go`; [the details](protocol-details.md#a-dirty-read) draw this).
 `call.Ready` then brings back a ticket, and the read itself runs in the connection's task, in `runRead`. A pipeline's dirty reads
 wait side by side. A hot key is always dirty, so its tail pauses its commits, and one answer serves 10 ms of reads (R6).
 
@@ -110,7 +110,7 @@ A client that loses patience closes its connection, and sends its requests again
 
 ## A failover
 
-[The protocol](../docs/design/protocol.md#a-failover) draws a failover along the chain, and [one in a manager outage](../docs/design/protocol.md#what-follows-during-a-manager-outage).
+[The details](protocol-details.md#a-failover) draw a failover along the chain, and the protocol has [one in a manager outage](../docs/design/protocol.md#what-follows-during-a-manager-outage).
 This is its path through the code, once the asks for leases (`chain/pairs.go`) have found a member silent. Writes resume one lease after it fell silent,
 or as soon as the next view opens if its watcher has proven an exit (`sys/exit`). Meanwhile a read waits if it must. Only with no leader is one refused for holding up a pipeline.
 The Go client, and nodes that forward, give up on that member as soon as they see the view.

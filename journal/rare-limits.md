@@ -45,12 +45,12 @@ hold. The rules are those of [the protocol](../docs/design/protocol.md).
 ## Damage
 
 - Damage can cost keys whose own bytes are good. No wrong value is served, but their reads are refused until you [restore a backup](../docs/run/backup.md):
-  - Every replica has lost a table that lies across them, and its [list of keys](../docs/design/storage.md#damage) cannot tell which it had: that is lost too, or was never written, or the node has lost over about a million keys.
+  - Every replica has lost a table that lies across them, and its [list of keys](storage-details.md#damage) cannot tell which it had: that is lost too, or was never written, or the node has lost over about a million keys.
     Nothing then says which keys had a newer value in it. If the chain's own records are among them, it can create and delete no key either.
   - The one good copy of a small value is on a node that has been away for longer than the log and the feed reach. Nothing then says whether the key has changed since. That copy is kept, so you can read it first.
 - A chain waits for a damaged log that lacks a write with no good copy, unless another member shows that it never committed (D4). None can after `picket manager rebuild`, nor below format 9 if the chain
   has just restarted from that write. [Go on without that log](../docs/run/runbook.md#picketdamageunmended).
-- A nearly full node stops once for each bad table, and [patches](../docs/design/storage.md#damage) it at the next start. For a table that cannot be patched it stops at every start, until you give it room or replace it.
+- A nearly full node stops once for each bad table, and [patches](storage-details.md#damage) it at the next start. For a table that cannot be patched it stops at every start, until you give it room or replace it.
 
 ## Slow nodes, networks and disks
 
