@@ -13,6 +13,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [fixes-in-f1a3a4a](fixes-in-f1a3a4a.md): what that release fixed, as its users saw it
 - [after-07516e4a](after-07516e4a.md): the testing of that release and of its fixes, what the fixes cost, and the untried leads
 - [where-time-goes](where-time-goes.md): 1.5 TB on 484 machines: each phase beside its limit, and why the last were last
+- [twenty-one-machines](twenty-one-machines.md): the new core beside the last release on real machines: nothing halved, and how stepping aside fared
 - [after-e1856781](after-e1856781.md): ending that release's known losses: what it cost, what is left, and the untried leads
 - [no-fix](no-fix.md): the losses and wrong answers that no system could avoid, each with its proof
 - [noise](noise.md): the drills on a host that freezes processes and holds syncs
@@ -142,6 +143,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [loops](loops.md): a crew that follows the load, and polling on a beat
 - [lone-leader](lone-leader.md): what makes the peak's p99, and a helper that stands by
 - [batching-details](batching-details.md): when a node batches writes, reads and input
+- [code-paths](code-paths.md): the calls that a write, a read and a failover make, and a node's goroutines, kept current
 - [read-path](read-path.md): reads that are gathered, and answered from the cache in place
 - [short-reads](short-reads.md): reads from the input's bytes to the output's, and an index in the cached record
 - [import-and-expiry-rates](import-and-expiry-rates.md): overlapped pages, and a pace of expiry that follows the load
