@@ -198,7 +198,7 @@ func TestTheFeedReloadsItsAuthority(t *testing.T) {
 	must(t, errors.Join(os.WriteFile(trusted, authority, 0o600), feed.Process.Signal(syscall.SIGHUP)))
 	await("reloaded the credentials")
 	s.commit(client.NewTxn().Set("second", "1"))
-	if said := await(`"second"`); bytes.Count(said, []byte(`"first"`)) != 1 {
+	if said := await(`"second"`); bytes.Count(said, []byte(`["SET","first",`)) != 1 {
 		t.Errorf("a line came twice:\n%s", said)
 	}
 }
