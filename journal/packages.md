@@ -34,14 +34,13 @@ The TypeScript programs had a `keyPrefix`, and one had `scaleReads` and `enableA
 Reading and single trials found more. These are mended:
 
 - TypeScript [took a refused login for its request's reply](bugs/package_takes_a_refused_login_for_its_reply.md), and so could say `Denied` or `Unavailable` of an applied request. The runs under load had missed it.
+- Python [took an error inside a reply for its request's own](bugs/package_raises_an_error_from_inside_a_reply.md), and so could say `Denied` of an applied TXN.
 - Under ioredis 6 with `stringNumbers`, a score of 1.5 threw a `SyntaxError`, after the TXN was applied. And `read("hgetall")` gave an object of buffers.
 - `make tools` never found pip, since Debian 12's cannot be imported before setuptools. So it ran `apt-get` each time.
 - setuptools 84 says that it will soon refuse the package's form of `license`.
 
-These remain:
+This remains:
 
-- redis-py raises some errors even from inside a reply. If a script *returns*, in a table, an error that begins with `NOAUTH` or `WRONGPASS`, Python says `Denied` of an applied TXN.
-  With `MOVED` or `ASK`, redis-py 7 raises a `ValueError`. A script that fails with those words is judged rightly.
 - ioredis 6 speaks RESP3, so a step such as `ZRANGE WITHSCORES` gives pairs there, and a flat list under ioredis 5.
 
-Not tried: links that drop packets, regions, `natMap`, hiredis, Node 18, the Docker build, and an install from PyPI.
+Not tried: links that drop packets, regions, `natMap`, hiredis under redis-py 7, Node 18, the Docker build, and an install from PyPI.

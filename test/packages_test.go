@@ -283,6 +283,15 @@ func TestPackagesJudgeEachReply(t *testing.T) {
 		{"-INDOUBT lost|-ERR overflow (TXN step 1)", "Invalid"},
 		{"-INDOUBT lost|-CROSSSLOT two slots", "Invalid"},
 		{"-INDOUBT lost|-ERR a (TXN step 1) (this attempt only)", "InDoubt"},
+		{"-NOAUTH log in", "Denied"},
+		{"-WRONGPASS no", "Denied"},
+		{"-ERR max number of clients reached|+DONE", "done"},
+		{"nested -NOAUTH x", "done"},
+		{"nested -WRONGPASS x", "done"},
+		{"nested -MOVED x", "done"},
+		{"nested -ASK x", "done"},
+		{"nested -LOADING x|-NOSPACE it was sent again", "done"},
+		{"nested -ERR max number of clients reached|-NOSPACE it was sent again", "done"},
 	}
 	packages := installPackages(t)
 	for _, language := range languages {
@@ -306,6 +315,7 @@ func TestPackagesJudgeEachReply(t *testing.T) {
 // nodesThatReplyByID take a transfer's request ID for the replies to its attempts, with | between them.
 // They repeat the last, as a client that has stalled may make further attempts.
 // "lock out" ends every connection, and refuses all later ones, as a change of password does.
+// "nested" puts a reply in an array, as a script may do with an error.
 func nodesThatReplyByID(t *testing.T, count int) (addr string) {
 	doors, slots := make([]net.Listener, count), fmt.Sprintf("*%d", count)
 	for i := range doors {
@@ -332,7 +342,7 @@ func nodesThatReplyByID(t *testing.T, count int) (addr string) {
 			if reply == "+PENDING" && !slices.Contains(words, "NOWAIT") {
 				return "-INDOUBT the transfer is under way"
 			}
-			return reply
+			return strings.Replace(reply, "nested ", "*1\r\n", 1)
 		}
 		return "+OK"
 	}

@@ -47,6 +47,12 @@ class Tour(unittest.TestCase):
         self.assertEqual(decoded[1], words)
         self.assertEqual(store.txn(tag, "again", [("SET", tag, decoded[0]), ("GET", tag)])[1], blob)
 
+    def test_an_error_that_a_script_returns_in_a_table_is_data(self):
+        for words in "NOAUTH x", "WRONGPASS x", "MOVED x", "ASK x", "LOADING x", "ERR max number of clients reached":
+            [[error]] = store.txn("{py:7}", new_id(), [("EVAL", "return {{err = ARGV[1]}}", 1, "{py:7}", words)])
+            self.assertIsInstance(error, Exception)
+            self.assertEqual(str(error), words)
+
     def test_a_new_id_is_a_uuid_v7_of_now(self):
         before, made, after = time.time_ns() // 10**6, uuid.UUID(new_id()), time.time_ns() // 10**6
         self.assertEqual((made.version, made.variant), (7, uuid.RFC_4122))

@@ -78,6 +78,7 @@ class Failure(NamedTuple):
     settles: bool = False  # It is the request's own outcome, which ends the doubt of earlier attempts.
 
 
+FULL = "ERR max number of clients reached"
 _LAST_STEP = re.compile(r"\(TXN step (\d+)\)\Z")
 _OF_ONE_ATTEMPT: dict[str, type[PicketError]] = {
     "UNAVAILABLE": Unavailable, "CLUSTERDOWN": Unavailable, "CLUSTERDOWN:": Unavailable, "MOVED": Unavailable,
@@ -89,6 +90,10 @@ def judge(text: str) -> Failure:
     """Explains an error reply."""
     prefix = text.partition(" ")[0]
     stored = not text.endswith("(this attempt only)")
+    if text == FULL:
+        return Failure(Unavailable(text))
+    if text.startswith("ERR AUTH "):  # A password was given, and the cluster has none.
+        return Failure(Denied(text))
     if prefix in _OF_ONE_ATTEMPT:
         return Failure(_OF_ONE_ATTEMPT[prefix](text))
     if prefix in ("REFUSED", "HELD"):

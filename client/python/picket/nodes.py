@@ -4,6 +4,7 @@ RedisCluster is not used, since it repeats requests unseen, which hides whether 
 """
 
 import bisect
+import functools
 import math
 import random
 import time
@@ -15,7 +16,7 @@ from redis.backoff import NoBackoff
 from redis.crc import key_slot
 from redis.retry import Retry
 
-from .errors import Denied, Failure, InDoubt, Invalid, Unavailable, judge
+from .errors import FULL, Denied, Failure, InDoubt, Invalid, Unavailable, judge
 
 Address = tuple[str, int]
 
@@ -23,11 +24,6 @@ _REFRESH_EVERY = 10.0
 _REFRESH_IN_TROUBLE = 0.25
 _SHUN_FOR = 5.0
 _VERSION = tuple(int(part) for part in redis.__version__.split(".")[:2])
-# redis-py cuts these prefixes from a reply, and raises a class of its own.
-_PREFIXES = {
-    "MovedError": "MOVED", "ClusterDownError": "CLUSTERDOWN", "ClusterCrossSlotError": "CROSSSLOT",
-    "NoPermissionError": "NOPERM", "NoScriptError": "NOSCRIPT",
-}
 
 
 def _parse(address: str) -> Address:
@@ -37,9 +33,22 @@ def _parse(address: str) -> Address:
     return host.strip("[]"), int(port)
 
 
-def _judge_reply(error: Exception) -> Failure:
-    prefix = _PREFIXES.get(type(error).__name__)
-    return judge(f"{prefix} {error}" if prefix else str(error))
+@functools.cache
+def _with_plain_errors(connection_class: type) -> type:
+    """Returns a subclass whose parser, whichever redis-py picks, makes each error a ResponseError with its whole text.
+
+    The stock parsers cut prefixes off, and raise some errors even from inside the reply of an applied request.
+    """
+    def set_parser(self: Any, parser_class: type) -> None:
+        super(plain, self).set_parser(_without_error_classes(parser_class))
+
+    plain: Any = type(connection_class.__name__, (connection_class,), {"set_parser": set_parser})
+    return plain
+
+
+@functools.cache
+def _without_error_classes(parser_class: type) -> type:
+    return type(parser_class.__name__, (parser_class,), {"EXCEPTION_CLASSES": {}})
 
 
 class Nodes:
@@ -88,17 +97,23 @@ class Nodes:
                 for _, last, *members in rows)
 
     def _client(self, address: Address) -> Any:
-        return self._clients.get(address) or self._clients.setdefault(address, redis.Redis(*address, **self._options))
+        if address not in self._clients:
+            client: Any = redis.Redis(*address, **self._options)
+            client.connection_pool.connection_class = _with_plain_errors(client.connection_pool.connection_class)
+            self._clients.setdefault(address, client)
+        return self._clients[address]
 
     def _send(self, address: Address, words: list[bytes], wait: float) -> Any:
         pool, connection = self._client(address).connection_pool, None
         try:
             connection = pool.get_connection() if _VERSION >= (5, 3) else pool.get_connection("TXN")
             return self._exchange(connection, words, wait)
-        except redis.AuthenticationError as error:
-            return Failure(Denied(str(error)))
         except redis.ResponseError as error:
-            failure = _judge_reply(error)
+            failure = judge(str(error))
+            if str(error) == FULL:
+                self._shunned_until[address] = time.monotonic() + _SHUN_FOR
+            if connection and (str(error) == FULL or isinstance(failure.error, Denied)):
+                connection.disconnect()  # The node has closed it, or it needs a new login.
             return failure if connection else Failure(failure.error)
         except (redis.RedisError, OSError) as error:
             self._shunned_until[address] = time.monotonic() + _SHUN_FOR
