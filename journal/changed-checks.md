@@ -523,12 +523,13 @@ A longer wait in `awaitEven`, and more cores for `TestALeavingNodeSendsItsClient
 | `eval_test.go`, a script as a transfer's step | Was refused, and is now allowed away. The line checks that one on a home key is refused | Second reader: as strict |
 | The simulator's trades and gifts | On a third of the seeds, two thirds of them do the same with no give, or by a script | Second reader: as strict, by reading. The checks are unchanged. `M5 outnumber every earlier view` is now caught by seed 2579, not 1555. The other 96 mutants whose seeds are affected keep them |
 | The simulator's lanes | In one story of eight, clients set deadlines | No other catching seed of P1 to P4 is among those |
-| `TestTheFeedShowsEachUseOfAnIDOnce` | Compared whole structs, which now also hold the receipt | It compares the same two fields by name |
-| `awaitTraffic` in test/ | Three functions took the first line of `picket bench`'s standard error for the start of traffic. They now pass over the estimate before it | `TestBenchThroughKills` failed once before that, for this reason |
-| `strain_patches_of_saves_fail_writes.py` | Became `TestAPatchIsChargedForItsWholeValue` | Its bug is mended |
+| `TestTheFeedShowsEachUseOfAnIDOnce` | Compared whole structs, which now also hold the receipt | It compares the same two fields by name. Second reader: as strict |
+| `awaitTraffic` in test/ | Three functions took the first line of `picket bench`'s standard error for the start of traffic. They now pass over the estimate before it | `TestBenchThroughKills` failed once before that, for this reason. Second reader: as strict. They skip only that line |
+| `strain_patches_of_saves_fail_writes.py` | Became `TestAPatchIsChargedForItsWholeValue` | Its bug is mended. Second reader: narrower. The test bounds the patches under way at a fake chain, and puts no load on real nodes |
 | `batch_test.go`, `window_test.go` | The blind replica misses every `Peek` too, so that `MGET` is compared with the general path | Second reader: as strict |
-| `TestABackupOfFormat8PaysNoTransferTwiceAfterASplit` | Waited for status to be well after a partial restore, which a blind spot now prevents | It waits until the blind spot is the only problem, keeps its checks, and then wants all to be well after `picket chain trust-ids` |
-| Two new tests of handshakes | Build their `handshakes` with new fields | The same assertions |
-| `TestOnlyTheFlowOfWritesIsHeldBack`, `rounds_test.go` | Follow a rename, `Hold` to `SetPace` | As strict |
-| `TestAnErasureShowsOnlyItsOwnRequestInTheFeed`, `TestSettingsChangeAndANodeIsForgotten`, `TestBackupToS3`, `TestAnArchiveThatHasMissedAMergeGoesOnFromANewSnapshot`, `TestTryReadLeavesTheDiskAlone`, `TestTheSharesOfFilesLeaveSomeOver` | More checks | Stricter |
+| `TestABackupOfFormat8PaysNoTransferTwiceAfterASplit` | Waited for status to be well after a partial restore, which a blind spot now prevents | It waits until the blind spot is the only problem, keeps its checks, and then wants all to be well after `picket chain trust-ids`. Second reader, by reading: stricter |
+| Two new tests of handshakes | Build their `handshakes` with new fields | The same assertions. Second reader: as strict |
+| `TestOnlyTheFlowOfWritesIsHeldBack`, `rounds_test.go` | Follow a rename, `Hold` to `SetPace` | Second reader: as strict |
+| `TestAnErasureShowsOnlyItsOwnRequestInTheFeed`, `TestSettingsChangeAndANodeIsForgotten`, `TestBackupToS3`, `TestAnArchiveThatHasMissedAMergeGoesOnFromANewSnapshot`, `TestTryReadLeavesTheDiskAlone`, `TestTheSharesOfFilesLeaveSomeOver` | More checks | Second reader, of the lines that were replaced: as strict or stricter |
+| `TestTheFeedReloadsItsAuthority` | Counted `"first"`, which a line now has twice, as its key and its tag. It counts `["SET","first",` | Second reader, who ran it: as strict. A line that is repeated or missing still fails it |
 | The tests that run the manual's examples | Unchanged, but the shorter manual has fewer examples: the guide lost its drop, `WATCH`, `XREAD BLOCK` and some repeats and reads | They send fewer commands |

@@ -39,3 +39,10 @@ Another node's terms were 1 and 2 s, and it was out for 1.2 and 2.0 s. Nothing w
 
 In another run, a node with a delay of 40 ms was released as the copies that were to replace it began, and left again 0.4 s later. That is not mended, and its cause is not known.
 Either it had too few peers to judge by, or the copies made its peers slow too. To keep the last judgment while there are too few would never release a node that has lost all its chains.
+
+## Tested by someone else
+
+Every program and test that looks for `WOULDWAIT` goes by its first word, and so do those of e1856781.
+One of four real nodes was drained under 100 Go clients. They made 55,552 reads with no error and no stale value, and fetched 28 layouts in all in that second, and none in the next five.
+In another such run, the generator of e1856781 met no error. The death of the only manager prompted no refresh beyond the routine ones.
+Not tried: 1,000 clients, TLS, and a node that is cut off with an old map. A client asks at most every 50 ms, as it already did after errors.
