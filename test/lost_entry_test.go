@@ -182,6 +182,7 @@ func TestALostCountOfKeysStopsNoWrite(t *testing.T) {
 	if len(removed) != 2 {
 		t.Fatalf("the key was only in %v", removed)
 	}
+	time.Sleep(2 * time.Second) // A head measures its chains each second, and must outlive that.
 	setAll(t, f.Cluster, map[string]string{"new": "1", "newer": "2"})
 	size := func(ctx context.Context) (keys int64, err error) {
 		conn := direct(f.Cluster, f.head(await(t, f.Cluster, "the chain takes writes", func(s *control.Status) bool { return s.Chains[0].Writable })))

@@ -46,10 +46,12 @@ func (r *replica) countKeys() int64 {
 	return 0
 }
 
+// hasBlindSpot returns false while damage hides the answer, which status reports as damage.
 func (r *replica) hasBlindSpot() bool {
 	state := r.State()
 	defer state.Close()
-	return command.HasBlindSpot(state)
+	found := command.HasBlindSpot(state)
+	return state.Err() == nil && found
 }
 
 // yieldToClients tells the copies how many requests miss the limits of latency: 5 ms for a read, and 25 for a write.

@@ -1,0 +1,6 @@
+# The look for a blind spot stops a node whose chain is damaged
+
+**Mended, and never released.** Once a second a head looks for blind spots, for `picket status`. That look closed its reading without asking for its error, which the store treats as a bug: it stops the node.
+So a chain whose own keys were damaged stopped its head, and then each new head. `TestALostCountOfKeysStopsNoWrite` caught it in a whole run of CI. Neither the author nor the tester had damaged a disk.
+
+The look now asks. The test also waits for one such look while the damage lasts, so that it does not depend on meeting one.
