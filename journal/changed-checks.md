@@ -532,3 +532,4 @@ A longer wait in `awaitEven`, and more cores for `TestALeavingNodeSendsItsClient
 | `TestOnlyTheFlowOfWritesIsHeldBack`, `rounds_test.go` | Follow a rename, `Hold` to `SetPace` | As strict |
 | `TestAnErasureShowsOnlyItsOwnRequestInTheFeed`, `TestSettingsChangeAndANodeIsForgotten`, `TestBackupToS3`, `TestAnArchiveThatHasMissedAMergeGoesOnFromANewSnapshot`, `TestTryReadLeavesTheDiskAlone`, `TestTheSharesOfFilesLeaveSomeOver` | More checks | Stricter |
 | The tests that run the manual's examples | Unchanged, but the shorter manual has fewer examples: the guide lost its drop, `WATCH`, `XREAD BLOCK` and some repeats and reads | They send fewer commands |
+| `TestALostCountOfKeysStopsNoWrite` | Waits 2 s while the damage lasts ([why](bugs/blind_spot_look_stops_damaged_node.md)) | Stricter, by the author's own account |

@@ -442,3 +442,134 @@ Old's turns include those with a refusal. `logins` offered only 1.8 times what t
 
 This is the run of `fa57d44`, with 20,000 players and only 5 s for each rate. Over three rounds, Picket gave 652,000 to 805,000 a second, Redis 109,000 to 124,000, and etcd 3,500 to 6,900; others have measured 10,000 for etcd.
 [The table](../compare/results/table.md) has each one's promise, and [compare/](../compare/README.md) the set-ups.
+
+## The manual's figures for e1856781
+
+These were measured on `e1856781`, or on a slightly earlier build where a section or a † says so. The targets are that release's, and bold figures missed them. [quiet-figures](quiet-figures.md) has the runs.
+
+### The highest rates
+
+| Name | `PLAYERS`, `WARMUP`, `FOR` | Measured | Target |
+|---|---|---|---|
+| `highest`, `RATE=250000 FLAGS="--reads-per-write=2 --steps=5"` | 20000, 1s, 3s | **211,000 to 240,000** a second within the limits | 347,000 (2.5 times) |
+| | | **24,700 to 26,900** per CPU second | 37,000 (2.5 times) |
+| `writes-alone` † | 20000, 2s, 4s | **262,000 to 310,000** a second | 439,000 (2.5 times) |
+| | | **12,500 to 14,600** per CPU second | 20,300 (2.5 times) |
+| `thousand-clients-one-node` † | unset, 1s, 3s | 468,000 to 552,000 a second | 326,000 (3 times) |
+
+### Beside Valkey, etcd and the first build
+
+    make compare ARGS='--players 5000 --duration 3s --steps 5 --rate "picket=700000;valkey=100000;etcd=6000" --out /tmp/highest'
+
+Each keeps five copies. [compare/](../compare/README.md) has the set-ups, and what each promises.
+
+| | Highest rate within the limits | Per CPU second |
+|---|---|---|
+| Picket | 567,000 to 700,000 | 53,000 to 66,000 |
+| Valkey 9.1, 16 shards | None found: its write p99 was 45 to 62 ms at every rate from 26,000 to 100,000 | |
+| etcd 3.7 | 3,100 to 4,000 | 580 to 670 |
+
+Valkey does better with fewer shards and more connections, and its best set-up was not searched for. The target is more work for each core at every load. **At the two lighter loads, Picket only ties.**
+
+    make compare ARGS='--systems picket,valkey --players 5000 --duration 3s --steps 1 --save-bytes 256 --valkey-shards 3 --rate "picket=100000;valkey=100000" --out /tmp/beside'
+
+| Rate, and other flags | Picket: thousands per CPU second | Read / write p99, ms | Valkey | Read / write p99 |
+|---|---|---|---|---|
+| 35,000, `--lanes 64` | **13.2 to 14.1** | 2.7 / 16 | 13.3 to 13.6 | 3.6 to 4.1 / 12 to 13 |
+| 100,000 | **33.8 to 34.5** | 1.9 to 2.4 / 15 | 33.5 to 35.1 | 2.4 to 2.9 / 42 to 55 |
+| 300,000, `--valkey-shards 5` | 60 to 62 | 3.4 to 3.6 / 15 | 52 | 18 to 21 / 42 to 49 |
+
+In `RATE=50000 PLAYERS=5000 WARMUP=2s FOR=6s bench/measure few-players`, Picket does 18,500 to 19,200 per CPU second, which is 2.8 times [the first baseline](baseline.md). Its writes take longer: a median of 12 ms against 3 to 4.
+
+### A hot key, and a killed node
+
+| Name and settings | Measured | Target |
+|---|---|---|
+| `hot-key`, `SHAPES=4x128 ROUNDS=2` | 5.5 to 5.7 million reads a second, **87 to 88%** of the clean rate | 95% |
+| The same with `ROUND_TRIP=1ms` | 4.6 to 4.8 million, **73 to 75%** | 90% |
+| `kill`, `PLAYERS=30000 WARMUP=2s FOR=18s` | The worst write took 1.00 to 1.05 s | 1.3 s |
+| | The read p99 was **24 to 29** ms in the second of the kill, and up to **16** after the node's return | 5 ms |
+
+### Features
+
+    bench/features import expiry
+    KEYS=200000 bench/features transfers restore
+
+| | Picket | Valkey 9.1, with one copy and no log | Target |
+|---|---|---|---|
+| Importing a million keys, keys a second | **69,000 to 84,000** | 282,000 to 454,000, as SETs | 150,000 |
+| Expiring a million keys, s | 6.0 to 6.1 | 4.2 to 4.9 | 7 |
+| Transfers a second †, before they gained fees and unique items | **40,000 to 44,000** | 130,000 to 135,000 | 50,000 |
+| Restoring small keys, MB/s † | **44 to 47** | | 75 |
+
+In `KEYS=200000 bench/features ranks` †, a score takes 18 µs of CPU, a rank **27** and the top ten **26**. Valkey takes 11 to 13, and the target is twice that.
+
+### Idle players
+
+These figures are from a slightly earlier build.
+
+These ran once each. [The journal](small-cache.md) has the second and third rows, which ran for 8 and 10 s. The first three rows use `PLAYERS=100000 WARMUP=4s FOR=6s FLAGS=--read-from=near`, and the last two `CACHE=16MiB RATE=300000 WARMUP=2s FOR=31s`.
+
+| Name and settings | Measured | Target |
+|---|---|---|
+| `mostly-idle`, `CACHE=8GiB` | 66,000 per CPU second, within the limits | |
+| `mostly-idle`, `CACHE=32MiB` | 90% of that, within the limits | 75%, within the limits |
+| `cold-logins`, `CACHE=32MiB` | 0.9 reads and about **450 µs** of CPU a login, and a p99 of 8.1 ms. The peak stayed within the limits | 1.5 reads, 250 µs, 10 ms |
+| `logins-alone`, `PLAYERS=80000 CACHE=24MiB WARMUP=1s FOR=5s` | **282 µs** of CPU a login, and a p99 of 5.6 ms | 250 µs |
+| `restarts-idle`, `PLAYERS=12000` | Within the limits 6.2 s after one node starts, and 5.9 s after all do | 10 s |
+| `restarts-idle-tenfold`, `PLAYERS=120000` | **7.2 and 8.5 s** | No later |
+
+### Growing
+
+These figures are from slightly earlier builds.
+
+    PLAYERS=15000 WARMUP=3s bench/measure grow
+
+In one run at 597,000 operations a second, half of what a closed loop delivers, the cluster doubled its nodes and chains and went back. No request failed, and the ledger was correct.
+
+| The median second's p99, ms | As usual | Splitting, 68 s | Merging, 42 s | Draining, 156 s | Target |
+|---|--:|--:|--:|--:|---|
+| Reads | 3.3 | **31** | **37** | **14** | Twice the usual |
+| Writes | 16 | **54** | **65** | **33** | Twice the usual |
+
+A move held its slots' writes for 59 ms at the median, and **228** at most. The target is 100.
+
+With 100,000 players, at 484,000 a second, the splits took 180 s, with p99s of **36** and **56** ms. No request failed, and writes were held for **164** ms at most. That run was stopped amid the merges.
+At 305,000, half of the highest rate within the latency limits, the phases' p99s were **5 to 28** times the usual for reads, and **2 to 6** for writes. The slowest read took **930** ms, and the longest hold **258**.
+
+### Three regions
+
+These figures are from a slightly earlier build.
+
+    FOR=9s bench/regions speed
+
+The round trips are 80, 160 and 220 ms. The ranges cover all three regions, and four runs. In the slowest run the host gave the machine a third of the CPU that it asked for.
+
+| | Measured | Target |
+|---|---|---|
+| Purchases carried | 25,000 a second, with no error | 25,000 |
+| Their median, with heads in every region | 404 to **575** ms | 255 ms and a trip to the head, so 475 at most |
+| A clean read's median | 0.3 to 2.5 ms | |
+| Its p99 | 1.3 to 1.6 ms in [three later runs](regions.md#clean-keys-taken-for-dirty). A busy host has made it **5.5 to 27** | 5 ms |
+| The hot key, written from every region | All writes carried, and 98% of the reads' rate | All writes |
+| Its reads' median, 80 and 220 ms from the tail | 77 to 85 ms, and 217 to 226 | One trip |
+
+### A hundred nodes
+
+These figures are from a slightly earlier build.
+
+    TMPDIR=/dev/shm PACKETS=1 NODE_RATE=400 LOADING=6s WARMUP=1s FOR=5s KINDS="cell any cell/100ms any/100ms" bench/cells 5 100
+
+This is the CPU for an operation on 100 nodes, as a multiple of that on five. So that 100 fit the machine, each gets only 400 operations a second, and keeps its files in memory.
+
+| Clients | Sending at once | In batches of 40 | Target |
+|---|---|---|---|
+| Keep to a [cell](../docs/run/placement.md#cells) | 0.95 to 1.15 | 1.12 to **1.75** | 1.25 |
+| Talk to every cell | 0.83 to 1.17 | 1.53 to **2.08** | 2 |
+
+An idle node among the 100 takes 1.2 to 1.5% of a core. The target is 2%.
+
+### Not measured on this build
+
+Earlier builds have figures for [scripts](scripts.md), [blocking reads](blocking-reads.md#measured), [greedy clients](speed-history.md#beside-greedy-clients)
+and [thirty minutes](speed-history.md#thirty-minutes). No run of thirty minutes has kept the limits.

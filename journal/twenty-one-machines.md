@@ -128,6 +128,7 @@ In 270 s there were 12 claims and five steps aside, by two nodes, all in the sec
 - **It stalls reads.** Each departure was followed by reads of 1 to 2.3 s, with no error, where no other run without a fault had one over 0.72 s. The slowest had been sent to the node that was aside.
   Clients go on sending it reads until they next ask for the layout: within 1 s for the generator, and **within 10 s for the Go client,** which was not run. It turns each away, gets it again on a second connection, and forwards it.
   Only one of the 2,301 reads that n12 timed around its last absence took over 0.5 s, so they waited before it read them. Probably a starved node cannot forward as fast as it had answered (reasoned).
+  That guess was wrong: [the cause was the window of forwarded reads](bugs/reads_queue_at_a_node_that_is_aside.md). Its mend has not run on these machines.
 
 ## With faults
 
