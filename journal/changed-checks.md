@@ -533,3 +533,4 @@ A longer wait in `awaitEven`, and more cores for `TestALeavingNodeSendsItsClient
 | `TestAnErasureShowsOnlyItsOwnRequestInTheFeed`, `TestSettingsChangeAndANodeIsForgotten`, `TestBackupToS3`, `TestAnArchiveThatHasMissedAMergeGoesOnFromANewSnapshot`, `TestTryReadLeavesTheDiskAlone`, `TestTheSharesOfFilesLeaveSomeOver` | More checks | Second reader, of the lines that were replaced: as strict or stricter |
 | `TestTheFeedReloadsItsAuthority` | Counted `"first"`, which a line now has twice, as its key and its tag. It counts `["SET","first",` | Second reader, who ran it: as strict. A line that is repeated or missing still fails it |
 | The tests that run the manual's examples | Unchanged, but the shorter manual has fewer examples: the guide lost its drop, `WATCH`, `XREAD BLOCK` and some repeats and reads | They send fewer commands |
+| `TestALostCountOfKeysStopsNoWrite` | Waits 2 s while the damage lasts ([why](bugs/blind_spot_look_stops_damaged_node.md)) | Stricter, by the author's own account |
