@@ -46,3 +46,6 @@ Every program and test that looks for `WOULDWAIT` goes by its first word, and so
 One of four real nodes was drained under 100 Go clients. They made 55,552 reads with no error and no stale value, and fetched 28 layouts in all in that second, and none in the next five.
 In another such run, the generator of e1856781 met no error. The death of the only manager prompted no refresh beyond the routine ones.
 Not tried: 1,000 clients, TLS, and a node that is cut off with an old map. A client asks at most every 50 ms, as it already did after errors.
+
+`TestALeavingNodeSendsItsClientsElsewhere` asks for three cores. On two, it failed in both runs with the fix, with `UNAVAILABLE` and once `INDOUBT`. The first of those shared its cores with other tests.
+It passed in one run without the node's new words. Earlier builds have also failed it when starved, so three runs do not show the cause.
