@@ -49,3 +49,6 @@ Not tried: 1,000 clients, TLS, and a node that is cut off with an old map. A cli
 
 `TestALeavingNodeSendsItsClientsElsewhere` asks for three cores. On two, it failed in both runs with the fix, with `UNAVAILABLE` and once `INDOUBT`. The first of those shared its cores with other tests.
 It passed in one run without the node's new words. Earlier builds have also failed it when starved, so three runs do not show the cause.
+
+`TestALeavingNodeSendsItsClientsElsewhere` asks for three cores. On two it failed both runs with this mend, and passed one without it; earlier builds also fail it there.
+On three it then passed three runs of three with the mend. It keeps 2.4 of those cores busy, so it has little to spare.
