@@ -292,8 +292,8 @@ func check(ops []*Op, dir string) map[string]int {
 	flags(ops)
 	{
 		for _, e := range all {
-			if c := e.raw.A[3].A; len(c) > 0 && c[0].A[1].S[0] == 'k' {
-				continue // The fault script's probes.
+			if r, c := e.raw.A[2].A, e.raw.A[3].A; len(c) > 0 && c[0].A[1].S[0] == 'k' || len(c) == 0 && len(r) == 1 && strings.HasPrefix(r[0].A[0].S, sideID) {
+				continue // The fault script's probes, and the transfers that receipts.py checks.
 			}
 			counts["feed entries"]++
 			runs := map[string]*run{}

@@ -513,7 +513,12 @@ class Faults:
             self.c.start(n)
             nap(rnd.uniform(0, .4))
         note("all started")
-        self.settle(40)
+        end = now() + 40
+        while v and not self.c.whole() and now() < end:  # A chain that one of these disks lacks waits for the operator's word on it (C3).
+            for n in set(v) & {n for ch in chains(self.c.status()) if "empty folders" in ch.get("problem", "") for n in ch.get("waiting_for") or []}:
+                note("lost", n, self.c.picket("node", "lost", n)[0])
+            nap(.3)
+        self.settle(max(0, end - now()))
 
     def region(self):
         """One region of three is lost, with its manager. It needs REGIONS=1."""

@@ -5,7 +5,9 @@ HERE = os.path.dirname(os.path.abspath(__file__))
 sys.path.insert(1, os.path.join(HERE, "..", "known"))
 from lib import ENV, MANAGERS, PICKET, Cluster, now, run, say
 from tenants_lib import TenantCluster
-from faults import CHAINS, NODES, OUT, SECONDS, SEED, TLS, Faults, events, nap, note, opt, rnd, tally
+from faults import CHAINS, NODES, OUT, SECONDS, SEED, TLS, events, nap, note, opt, rnd, tally
+from receipts import Receipts
+from sickness import Sickness
 from tools import Tools
 
 FAULTS = opt("FAULTS", "kill kill4 term pause stutter cut cut cut resets disk disk manager moment moment drain blackout").split()
@@ -54,7 +56,7 @@ def story():
     os.chmod(wrapper, 0o755)
     binary = wrapper if TLS or opt("UPTIMES", 0) or opt("REGIONS", 0) else os.environ.get("OLD")
     with cluster(binary) as c:
-        f = Faults(c)
+        f = Sickness(c)
         f.settled = tools = False
         if opt("EXT4", ""):
             c.stop(*f.all, *MANAGERS)
@@ -70,8 +72,9 @@ def story():
             gen.stdout.readline()
             note("loaded")
             tools = opt("TOOLS", 0) and Tools(c)
-            if "-old" in opt("GEN", ""):
+            if opt("OLD", ""):
                 f.upgrade()
+            receipts = opt("RECEIPTS", 0) and Receipts(c)
             end = now() + SECONDS
             while now() < end:
                 if rnd.random() < opt("RESHARD", .7):
@@ -94,7 +97,9 @@ def story():
             note("moves ended" if code == 0 else "ODD: a minute after the last fault: " + said[:1500])
             if code:
                 broken.append("status has problems a minute after the last fault: " + c.problems()[:600])
+            f.count_in_logs()
             print("FAULTS", json.dumps(tally))
+            broken += receipts.finish() if receipts else []
             gen.send_signal(signal.SIGUSR1)
             if (said := gen.communicate(timeout=200)[0]) or gen.returncode:
                 broken.append(f"the recorder exited with {gen.returncode}: {said}")

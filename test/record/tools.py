@@ -85,6 +85,8 @@ class Tools:
                 code, said = self.c.picket("restore", self.c.path("archive"), f"--chain={chain}")
                 note("restore of chain", chain, "exit", code, repr(said[-200:]))
                 restored.add(chain)
+            if restored and self.c.whole():
+                give_up_lost_feeds(self.c)
             return self.c.picket("status", "--wait=3s")[0] == 0
 
         try:
@@ -94,6 +96,16 @@ class Tools:
                  "; lost and slotless:", [ch["id"] for ch in self.c.status().get("slotless_chains") or [] if ch.get("lost")])
         dump(self.c, began, time.time(), "chain")
         repeat()
+
+
+def give_up_lost_feeds(c: Cluster) -> None:
+    """A retired chain has nothing to restore. If one is lost too, this does what the status says."""
+    for node in sorted({n for ch in c.status().get("slotless_chains") or [] if ch.get("lost") for n in ch["members"]}):
+        c.stop(node)
+        until(f"{node} to count as lost", lambda: c.picket("node", "lost", node)[0] == 0, 20)
+        c.start(node)
+        until("whole chains", c.whole)
+        note("declared lost, for a retired chain:", node)
 
 
 def dump(c, began, ended, name):
