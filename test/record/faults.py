@@ -532,14 +532,14 @@ class Faults:
         note("region back")
         {"kill": lambda: self.start(v), "pause": lambda: self.c.send(signal.SIGCONT, *v), "cut": nft}[how]()
 
-    def upgrade(self):
-        """From the release in OLD: roll forward, partly back, forward again, and then upgrade beside a fault."""
+    def upgrade(self, old, new):
+        """From the old release: roll forward, partly back, forward again, and then upgrade beside a fault."""
         everyone = rnd.sample(self.all + MANAGERS, NODES + 3)
         back = rnd.sample(everyone, 3)
-        for binary, names in ((PICKET, everyone), (os.environ["OLD"], back), (PICKET, back)):
+        for binary, names in ((new, everyone), (old, back), (new, back)):
             self.c.binary = binary
             for n in names:
-                note("roll to", os.path.basename(binary))
+                note("roll to", "the old" if binary == old else "the new")
                 tally["roll"] += 1
                 self.stop([n], pick(signal.SIGKILL, signal.SIGTERM))
                 self.start([n])

@@ -33,6 +33,13 @@ def cluster(binary):
     return WithUsers({"tenant": "~{w1* +@all +scan +randomkey +picket|scan", "reader": "read-only"}, **settings)
 
 
+def wrap_likewise(program: str, wrapper: str) -> str:
+    with open(wrapper) as model, open(copy := wrapper + "-old", "w") as file:
+        file.write(model.read().replace(PICKET, program))
+    os.chmod(copy, 0o755)
+    return copy
+
+
 def story():
     os.makedirs(OUT)  # An earlier run's files would be checked as this one's.
     program = opt("RECORD", "") or os.path.join(OUT, "record")
@@ -54,8 +61,10 @@ def story():
         with open(wrapper, "w") as file:
             file.write(f'#!/bin/bash\n[[ "$*" =~ --name\\ .([0-9]+) ]] && set -- "$@" --region r$((BASH_REMATCH[1] % 3))\nexec {PICKET} "$@"\n')
     os.chmod(wrapper, 0o755)
-    binary = wrapper if TLS or opt("UPTIMES", 0) or opt("REGIONS", 0) else os.environ.get("OLD")
-    with cluster(binary) as c:
+    new, old = PICKET, opt("OLD", "")
+    if TLS or opt("UPTIMES", 0) or opt("REGIONS", 0):
+        new, old = wrapper, old and wrap_likewise(old, wrapper)
+    with cluster(old or new) as c:
         f = Sickness(c)
         f.settled = tools = False
         if opt("EXT4", ""):
@@ -72,8 +81,8 @@ def story():
             gen.stdout.readline()
             note("loaded")
             tools = opt("TOOLS", 0) and Tools(c)
-            if opt("OLD", ""):
-                f.upgrade()
+            if old:
+                f.upgrade(old, new)
             receipts = opt("RECEIPTS", 0) and Receipts(c)
             end = now() + SECONDS
             while now() < end:
