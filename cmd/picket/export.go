@@ -20,7 +20,7 @@ type exportCommand struct {
 	To       time.Time `placeholder:"TIME" help:"Use the archive's last cut before this time, such as 2027-01-05T14:00:00Z, and not its newest."`
 	Identity string    `type:"existingfile" placeholder:"FILE" help:"The secret key from age-keygen, for an encrypted backup."`
 	Cursors  string    `env:"-" type:"path" placeholder:"FILE" help:"Write to this file where 'picket feed --cursors' goes on from the export, and leave out the players who have been erased since."`
-	Partial  bool      `help:"Accept a backup that lacks chains, or transfers' outcomes. The exit code is then 3."`
+	Partial  bool      `help:"Accept a backup that lacks chains or transfers' outcomes, or with --cursors, one whose later erasures cannot all be read. The exit code is then 3."`
 }
 
 func (c *exportCommand) Help() string {

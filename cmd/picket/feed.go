@@ -42,8 +42,8 @@ func (c *feedCommand) Run(ctx context.Context) error {
 		return errors.New("--match is empty; leave it out to print every change")
 	case c.Location != "":
 		return c.readArchive(ctx)
-	case !c.Since.IsZero() || !c.Until.IsZero():
-		return errors.New("--since and --until are for an archive; name its folder or bucket, as in: picket feed /backups/week-2 --since TIME")
+	case !c.Since.IsZero() || !c.Until.IsZero() || c.Partial:
+		return errors.New("--since, --until and --partial are for an archive; name its folder or bucket, as in: picket feed /backups/week-2 --since TIME")
 	}
 	return c.follow(ctx)
 }

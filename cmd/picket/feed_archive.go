@@ -22,6 +22,7 @@ type archiveFeedFlags struct {
 	Since    time.Time `env:"-" placeholder:"TIME" help:"Start at the archive's last cut before this time, such as 2027-01-05T00:00:00Z, and not at its first."`
 	Until    time.Time `env:"-" placeholder:"TIME" help:"End at the archive's last cut before this time, and not at its newest."`
 	Identity string    `type:"existingfile" placeholder:"FILE" help:"The secret key from age-keygen, for an encrypted archive."`
+	Partial  bool      `env:"-" help:"Print an archive's period though later files cannot be read, so that players who were erased there may show. The exit code is then 3."`
 }
 
 func (c *feedCommand) readArchive(ctx context.Context) (err error) {
@@ -43,7 +44,7 @@ func (c *feedCommand) readArchive(ctx context.Context) (err error) {
 	if err := checkCursorsFolder(c.Cursors); err != nil {
 		return err
 	}
-	o := backup.Options{Parallel: 16, Revived: printErasedSince, ForFeed: c.Cursors != ""}
+	o := backup.Options{Parallel: 16, Partial: c.Partial, ForFeed: c.Cursors != ""}
 	if o.Identities, err = readKeys(c.Identity, age.ParseIdentities); err != nil {
 		return fmt.Errorf("--identity: %w", err)
 	}
@@ -58,7 +59,11 @@ func (c *feedCommand) readArchive(ctx context.Context) (err error) {
 		return cmp.Or(err, flushed)
 	}
 	fmt.Fprintf(os.Stderr, "printed %d entries, from the cut at %s to that at %s\n", printer.lines, instant(fed.From), instant(fed.To))
-	return saveCursors(c.Cursors, fed.Cursors, os.Stdout)
+	if err := saveCursors(c.Cursors, fed.Cursors, os.Stdout); err != nil || fed.Unread == nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Players who were ERASED later may show, since not all later changes could be read: %v\n", fed.Unread)
+	return exitPartial
 }
 
 // checkCursorsFolder fails before a long output, rather than after it, if the cursors cannot be saved.

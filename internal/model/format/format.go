@@ -53,7 +53,7 @@ func (r Range) From(marked Level) Range { return Range{max(r.Oldest, marked), r.
 
 // stepFromOlder tells an operator how to leave a level that is below Known.Oldest.
 const stepFromOlder = "either stop every manager and node, and start them all on the newer release, " +
-	"or first run `picket upgrade` on release e1856781 (docs/run/deploy.md)"
+	"or first run `picket upgrade` on release e1856781 (docs/run/upgrading.md)"
 
 // WithStep puts that step into a refusal of Meet from an earlier release, which cannot name the release to go by.
 func WithStep(refusal string) string {

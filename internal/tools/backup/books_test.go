@@ -204,6 +204,7 @@ func TestTheBooksLeaveOutErasedPlayersAndRefuseWhatTheyLack(t *testing.T) {
 		t.Fatal("a gift of too much was given")
 	}
 	until := a.await(1)
+	within, _ := filepath.Glob(filepath.Join(dir, "changes/*/*"))
 	erase("{goes}")
 	a.await(1)
 	earlier, _ := filepath.Glob(filepath.Join(dir, "changes/*/*"))
@@ -251,6 +252,30 @@ func TestTheBooksLeaveOutErasedPlayersAndRefuseWhatTheyLack(t *testing.T) {
 		out, err := offline(t, args...)
 		if expectError(t, err, saying); out != "" {
 			t.Errorf("%v printed %s", args, out)
+		}
+	}
+
+	// The later erasure is in a lost file, behind a lost cut, or may be in a cut that nothing counts.
+	cuts, _ := filepath.Glob(filepath.Join(dir, "cuts/*"))
+	for _, lost := range [][]string{slices.DeleteFunc(slices.Clone(earlier), func(name string) bool { return slices.Contains(within, name) }),
+		cuts[len(cuts)-1:], {filepath.Join(dir, "count")}} {
+		aside := t.TempDir()
+		for i, name := range lost {
+			must(t, os.Rename(name, filepath.Join(aside, fmt.Sprint(i))))
+		}
+		for _, args := range [][]string{read("feed", "--since", rfc3339(since), "--until", rfc3339(until)),
+			read("export", "--to", rfc3339(since), "--cursors", cursors)} {
+			out, err := offline(t, args...)
+			if expectError(t, err, "erased later could show"); out != "" {
+				t.Errorf("without %s, %v printed %s", lost, args, out)
+			}
+			out, err = offline(t, append(args, "--partial")...)
+			if expectError(t, err, "exit status 3"); !strings.Contains(out, "{stays}") {
+				t.Errorf("without %s, %v printed only %s with --partial", lost, args, out)
+			}
+		}
+		for i, name := range lost {
+			must(t, os.Rename(filepath.Join(aside, fmt.Sprint(i)), name))
 		}
 	}
 

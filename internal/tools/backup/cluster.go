@@ -36,7 +36,8 @@ type Options struct {
 	// BytesPerSecond limits a backup or a restore as a whole; 0 for no limit.
 	BytesPerSecond int64
 	// Partial lets a backup leave out the chains that it cannot read, and a restore take such a backup.
-	// It lets the restore of one chain or tag go on if not all transfers can ever be listed.
+	// It lets the restore of one chain or tag go on if not all transfers can ever be listed, and a feed or an export
+	// if not all later erasures can be found.
 	Partial bool
 	// Empty names chains that a partial backup lacks, and which are to serve all the same. The others stay sealed.
 	Empty []view.ChainID

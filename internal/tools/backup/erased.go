@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -50,6 +51,14 @@ func (e erasures) find(ctx context.Context, s *source, options Options, stage st
 		return ctx.Err()
 	})
 	return errors.Join(err, errors.Join(failures...))
+}
+
+// expectAllErasures takes the reason why some of the archive could not be searched for them, if there is one.
+func expectAllErasures(unread error, options Options) error {
+	if unread == nil || options.Partial {
+		return nil
+	}
+	return fmt.Errorf("%w; so players who were erased later could show; mend that, or give --partial and remove them from the output yourself", unread)
 }
 
 // hides takes a key, or a tag in braces.

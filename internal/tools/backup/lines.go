@@ -26,7 +26,7 @@ type Exported struct {
 	Keys int64
 	// Transfers is how many were under way, whatever their keys. Each further payee's part counts as one.
 	Transfers int
-	// Gaps say why a total may be short, or the cut not the newest.
+	// Gaps say why a total may be short, the cut not the newest, or an erased player not left out.
 	Gaps []error
 	// Cursors say where the feed goes on, if Options.ForFeed is set.
 	Cursors []string
@@ -92,12 +92,16 @@ func (e *exporter) prepareForFeed(ctx context.Context, options Options) (err err
 	if e.Cursors, err = e.source.cursors(ctx); err != nil {
 		return err
 	}
-	later, _, unread := e.source.laterFiles(ctx)
-	e.erased = erasures{}
-	if unread = errors.Join(unread, e.erased.find(ctx, e.source, options, "finding erasures", later)); unread != nil && options.Revived != nil {
-		options.Revived(nil, unread)
+	later, end, unread := e.source.laterFiles(ctx)
+	if unread == nil && !e.source.ranOut { // Otherwise survey has looked.
+		unread = end.doubt(ctx, false)
 	}
-	return ctx.Err()
+	e.erased = erasures{}
+	unread = errors.Join(unread, e.erased.find(ctx, e.source, options, "finding erasures", later))
+	if unread != nil {
+		e.Gaps = append(e.Gaps, fmt.Errorf("players who were erased later may show: %w", unread))
+	}
+	return cmp.Or(ctx.Err(), expectAllErasures(unread, options))
 }
 
 // survey returns the transfers that are under way, and notes what the backup lacks.

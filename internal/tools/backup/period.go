@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type ArchivedEntry struct {
 type Fed struct {
 	From, To time.Time // of the cuts at its ends
 	Cursors  []string  // at the second, if Options.ForFeed is set
+	// Unread says why players may show who have been erased since. It is nil unless Options.Partial is set.
+	Unread error
 }
 
 // Feed passes use a period's entries, each chain's and each key's in order, less those of players who have been erased since.
@@ -52,9 +55,9 @@ func Feed(ctx context.Context, options Options, location string, p Period, use f
 	if err := r.erased.find(ctx, s, options, "finding erasures", c.erasing); err != nil {
 		return Fed{}, err
 	}
-	unread := errors.Join(c.unread, r.erased.find(ctx, s, options, "finding later ones", c.erasingLater))
-	if unread != nil && ctx.Err() == nil && options.Revived != nil {
-		options.Revived(nil, unread)
+	fed.Unread = errors.Join(c.unread, r.erased.find(ctx, s, options, "finding later ones", c.erasingLater))
+	if err := cmp.Or(ctx.Err(), expectAllErasures(fed.Unread, options)); err != nil {
+		return Fed{}, err
 	}
 	for _, step := range c.steps {
 		if err := r.run(ctx, step); err != nil {
@@ -99,7 +102,11 @@ func (c *coverage) survey(ctx context.Context) error {
 		}
 	}
 	c.arrive()
-	err := s.storage.eachCut(ctx, func(cut Cut) (bool, error) { return true, c.take(cut) })
+	var cuts, nextRound int64
+	err := s.storage.eachCut(ctx, func(cut Cut) (bool, error) {
+		cuts, nextRound = cuts+1, cut.NextRound
+		return true, c.take(cut)
+	})
 	switch {
 	case err != nil && (!c.ended || ctx.Err() != nil):
 		return err
@@ -110,6 +117,9 @@ func (c *coverage) survey(ctx context.Context) error {
 		return fmt.Errorf("the archive does not cover that period: its newest cut is at %s; if it still runs, wait for its next", formatTime(s.CutAt))
 	}
 	c.unread = err
+	if err == nil {
+		c.unread = s.storage.expectCount(ctx, s.Manifest, cuts, nextRound)
+	}
 	return nil
 }
 

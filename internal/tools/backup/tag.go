@@ -236,6 +236,7 @@ func (h *tagHistory) note(effects kv.Batch) error {
 		if parcel, known := command.ParcelIn(h.excerpt.State(), s.Number); known && bytes.Equal(parcel.HomeTag(), h.tag) {
 			other := otherHalf{name: transferName{h.chain, s.Number}, slot: parcel.Away()}
 			switch gives, gets := parcel.HomeLegs(); {
+			case !gives && !gets: // It has changed no key at home, as with a receipt.
 			case s.Number > h.lastBefore:
 				h.list(Crossing{ID: parcel.ID(), Undone: "home", Steps: parcel.Steps()}, other)
 			case s.Refunded && gives: // It was pending at the cut, so what it took stays taken.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallow-arcade/picket/internal/command"
+	"github.com/tallow-arcade/picket/internal/model/format"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 )
 
@@ -58,6 +59,43 @@ func TestOnlyAHalfThatMovedSomethingIsListed(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%s is listed as %q, want %q", steps, got, want)
+		}
+	}
+}
+
+func TestALaterTransferIsListedOnlyIfItChangedItsHome(t *testing.T) {
+	for steps, want := range map[string]int{
+		"3 INCRBY {bob}coins 1":                                0,
+		"5 REQUIRE GE 0 HLEN {ann}items 3 INCRBY {bob}coins 1": 0,
+		"5 XADD {ann}ledger * paid 1 3 INCRBY {bob}coins 1":    1,
+		"4 GIVE {ann}coins {bob}coins 1":                       1,
+		"3 INCRBY {bob}coins 1 4 GIVE {bob}coins {ann}coins 1": 1,
+	} {
+		state := kv.NewMemory()
+		h := &tagHistory{tag: []byte("ann"), stay: stay{excerpt: command.NewExcerpt([]byte("ann"))}}
+		execute := func(r *command.Request) []byte {
+			effects, reply := r.Execute(state, kv.Turn{Time: 1000, Format: format.Eleven}, command.RESP2, nil)
+			state.Apply(effects)
+			h.note(effects)
+			return reply
+		}
+		run := func(words [][]byte) []byte {
+			r := new(command.Request)
+			if err := r.Parse(words); err != nil {
+				t.Fatal(err)
+			}
+			return execute(r)
+		}
+		run(bytes.Fields([]byte("SET {ann}coins 5")))
+		run(bytes.Fields([]byte("TRANSFER {ann} pay NOWAIT " + steps)))
+		parcel, _ := command.ParcelIn(state, command.LastSerial(state))
+		settlement, err := parcel.Settlement(run(parcel.Delivery(0, 0)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		execute(settlement)
+		if outcome := run(bytes.Fields([]byte("OUTCOME {ann} pay"))); string(outcome) != "+DONE\r\n" || len(h.Crossings) != want {
+			t.Errorf("%s ends in %q, and is listed as %v", steps, outcome, h.Crossings)
 		}
 	}
 }
