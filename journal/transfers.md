@@ -141,7 +141,7 @@ No script, payee or line at home got past a user's keys or `-xtrim`.
 **That is not bounded.** A lower limit of steps would leave the last row as it is, and would refuse for good a receipt whose function works in a TXN. It takes a quota on a user's pending work.
 Unlike a pipeline, the queue is stored, so closing the connection or removing the user does not end it (reasoned).
 
-**Left as it is.** A script's error outlasts the erasure of both tags, as a transfer's outcome always has. **Not tried:** a merge, a full disk, a doubt of the time on real nodes, two lost chains, and faults under TLS.
+A script's error outlasted the erasure of both tags, and [now keeps no data](bugs/script_error_outlasts_erasure.md). **Not tried:** a merge, a full disk, a doubt of the time on real nodes, two lost chains, and faults under TLS.
 
 ## The finer rules
 
@@ -150,7 +150,7 @@ Unlike a pipeline, the queue is stored, so closing the connection or removing th
 - A give is refused if its key or field has a deadline, since a rental would become permanent, or bought goods expire.
 - A repeat must have the very same steps, in the same case. It may add or drop `NOWAIT`. A user's permissions for both halves are checked before the transfer starts.
 - A transfer is finished even if its UUIDv7 expires meanwhile, but `OUTCOME` then says `IDEXPIRED`.
-- The away half's wait of 15 s outlasts a failover. It gives way at once to an older transfer that waits for the goods that it has taken. It waits only half a second if younger ones want those goods,
+- The away half's wait of 15 s outlasts a failover. It gives way at once to an older transfer that waits for the goods that it has taken. It waits only half a second if younger ones go on waiting for those goods,
   or if over 4,096 transfers wait between its two chains. One that must set or check a deadline while the time is in doubt waits just as long, and is then `REFUSED` and refunded.
 - In a drop, no claim gets `HELD` unless another transfer holds the player's coins for that whole wait. With the drop as home, a claim on an empty stock costs one commit, not three,
   but a player who cannot pay holds a unit for a moment, so near the end others must try again.

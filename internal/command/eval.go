@@ -156,6 +156,7 @@ func (x *execution) runScript(c call, carrier string) result {
 	h.script, h.carrier, h.stopped, h.declared, h.tags = c, carrier, nil, nil, nil
 	_, sent := c.asSent()
 	in := script.Invocation{Source: sent[0], Keys: sent[2:][:len(c.keys)], Args: sent[2+len(c.keys):], Seed: x.random.Uint64()}
+	in.OwnWordsOnly = carrier == "transfer" // Its error is kept under the home's tag, and outlasts any erasure.
 	if c.names == byBoundFunction {
 		in.Function, in.Source = nonNil(sent[0]), c.args[len(sent)]
 	} else if x.fail(x.sources.add(in.Source)); x.err != nil {

@@ -69,12 +69,13 @@ func TestATransferWithNoGiveRunsOnceForItsHome(t *testing.T) {
 }
 
 func TestAFailedScriptLeavesNothingAndRefundsTheHome(t *testing.T) {
+	long := strings.Repeat("x", 20_000)
 	for source, want := range map[string]string{
 		creditAndFail:                                      "-REFUSED closed (TXN step 4)",
 		credit + ";while(true)do(type)(1)end":              "-" + script.ErrTooManySteps.Error(),
 		credit + ";redis.call('SET','{a}coins',9)":         "-ERR Script attempted to access a key",
 		credit + ";return{err='UNAVAILABLE'}":              "-ERR script: UNAVAILABLE",
-		credit + ";return{err=string.rep('x',1e6)}":        "-" + strings.Repeat("x", maxScriptError-20),
+		credit + ";return{err='" + long + "'}":             "-" + strings.Repeat("x", maxScriptError-20),
 		`return{err='REFUSED\32step\0321:\32key\32\"k\"'}`: "-ERR script: REFUSED step 1",
 		"(": "-ERR Error compiling",
 	} {
@@ -89,6 +90,37 @@ func TestAFailedScriptLeavesNothingAndRefundsTheHome(t *testing.T) {
 	}
 }
 
+// The outcome is kept at home and away, and no erasure removes it.
+func TestAScriptsErrorKeepsNoData(t *testing.T) {
+	const name = "redis.call('GET',KEYS[1])"
+	for source, want := range map[string]string{
+		"return{err=" + name + "}":                                            "-ERR ... (TXN step 1)",
+		"return{err=ARGV[1]..KEYS[1]}":                                        "-ERR ... (TXN step 1)",
+		`return{err='REFUSED\32for\32'..` + name + "}":                        "-REFUSED for ... (TXN step 1)",
+		`return{err=string.format('REFUSED\32%s!',` + name + ")}":             "-REFUSED ... (TXN step 1)",
+		`local f=function(s)return{err='REFUSED\32'..s}end;return(f('shut'))`: "-REFUSED shut (TXN step 1)",
+		"return(redis.error_reply('shut'))":                                   "-ERR shut (TXN step 1)",
+		"error('no:'.." + name + ")":                                          "-ERR user_script:1: no:... script: ",
+		"error({err=" + name + "})":                                           "-ERR ... script: ",
+		"return(_G[" + name + "])":                                            "-ERR ",
+		"return(string[" + name + "]())":                                      "-ERR ",
+		"redis.call(" + name + ")":                                            "-ERR Unknown Redis command called from script",
+		"redis.call('EXPIRE',KEYS[1],5," + name + ")":                         "-ERR Unsupported option ... script: ",
+		"redis.call('EXPIRE',KEYS[1],5,'\\n'.." + name + ")":                  "-ERR ... script: ",
+		"redis.call('HGET',KEYS[1],'field')":                                  "-WRONGTYPE Operation against a key holding the wrong kind of value script: ",
+		"return{err=redis.pcall('INCR',KEYS[1]).err.." + name + "}":           "-ERR value is not an integer or out of range... (TXN step 1)",
+	} {
+		d := newDB(t)
+		d.want("SET {Lovelace}name Lovelace", "+OK")
+		d.append(nil, toArgs("TRANSFER", "{r}", "pay", "NOWAIT", "5", "EVAL", source, "1", "{Lovelace}name", "Lovelace"))
+		d.finishAll()
+		d.say("TAGERASE {Lovelace}")
+		if got := d.say("OUTCOME {r} pay"); !strings.HasPrefix(got, want) || strings.Contains(string(d.state.Dump()), "Lovelace") {
+			t.Errorf("%s: got %s, want %s, and no trace of the player", source, got, want)
+		}
+	}
+}
+
 // Clients would send the transfer again for ever, or elsewhere.
 func TestCuttingAScriptsErrorDoesNotArmIt(t *testing.T) {
 	for start, want := range map[string]string{
@@ -97,7 +129,7 @@ func TestCuttingAScriptsErrorDoesNotArmIt(t *testing.T) {
 		`NOS\255CRIPT`:         "-NOS\xffCRIPT",
 		`a`:                    "-a" + strings.Repeat("é", maxScriptError/2-1) + "... ",
 	} {
-		line := "TRANSFER {a} id NOWAIT 4 EVAL return{err='" + start + "'..string.rep('é',600)} 1 {b}"
+		line := "TRANSFER {a} id NOWAIT 4 EVAL return{err='" + start + strings.Repeat("é", 600) + "'} 1 {b}"
 		d := newDB(t)
 		d.want(line, "+PENDING")
 		d.finishAll()
@@ -203,7 +235,7 @@ func TestAnAwayScriptKeepsToItsUsersRules(t *testing.T) {
 }
 
 func TestAScriptsErrorIsHiddenFromANarrowerUser(t *testing.T) {
-	const line = "TRANSFER t1:{r} id NOWAIT 4 EVAL return{err=redis.call('GET','t2:{p}secret')} 1 t1:{p}coins"
+	const line = "TRANSFER t1:{r} id NOWAIT 4 EVAL return{err=redis.call('GET','t2:{p}secret')and'hush'} 1 t1:{p}coins"
 	d := newDB(t)
 	d.want("SET t2:{p}secret hush", "+OK", line, "+PENDING")
 	d.finishAll()
@@ -224,7 +256,7 @@ func TestARefundShowsATenantsFeedNoScriptsError(t *testing.T) {
 	} {
 		d := newDB(t)
 		d.want("SET {t1}coins 5", "+OK", "SET {t2}secret hush", "+OK")
-		d.sendAs(c.sender+" +@all", "TRANSFER {t1} id NOWAIT 4 GIVE {t1}coins {t2}coins 1 4 EVAL return{err=redis.call('GET',KEYS[1])} 1 {t2}secret")
+		d.sendAs(c.sender+" +@all", "TRANSFER {t1} id NOWAIT 4 GIVE {t1}coins {t2}coins 1 4 EVAL return{err=redis.call('GET',KEYS[1])and'hush'} 1 {t2}secret")
 		parcel := d.pending()[0]
 		settlement, err := parcel.Settlement(d.append(nil, parcel.Delivery(0, 0)))
 		if err != nil {

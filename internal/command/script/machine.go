@@ -53,6 +53,7 @@ type current struct {
 	replyEnds int    // the length that out may reach
 	callee    string // the library function that was called last
 	where     string // of the last error
+	refusal   string // see noteRefusal
 	broken    bool   // the interpreter has panicked
 	inHost    bool
 	hostPanic string // is raised again, since the host may be in any state
@@ -230,7 +231,7 @@ func (m *machine) describe(thrown value) error {
 			text = string(err)
 		}
 	}
-	return m.failure(text[:min(len(text), maxErrorText)] + " script: " + SHA(m.in.Source) + ", on @" + strings.TrimSuffix(m.where, ":") + ".")
+	return m.failure(m.ownWords(text[:min(len(text), maxErrorText)]) + " script: " + SHA(m.in.Source) + ", on @" + strings.TrimSuffix(m.where, ":") + ".")
 }
 
 func (m *machine) plainText(v value) string {

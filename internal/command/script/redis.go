@@ -110,6 +110,9 @@ func (m *machine) send() (reply value, failed bool) {
 		m.halt(err)
 	}
 	m.step(steps)
+	if m.in.OwnWordsOnly && encoded[0] == '-' {
+		m.noteRefusal(encoded)
+	}
 	reply, _ = m.decode(encoded)
 	return reply, encoded[0] == '-'
 }

@@ -15,7 +15,7 @@ var (
 func (m *machine) reply(v value) {
 	if t, is := v.(*table); is {
 		if text, is := t.peek("err").(lua.LString); is {
-			m.returned = m.failure(string(text[:min(len(text), maxErrorText)]))
+			m.returned = m.failure(m.ownWords(string(text[:min(len(text), maxErrorText)])))
 			return
 		}
 	}

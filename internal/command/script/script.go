@@ -57,6 +57,8 @@ type Invocation struct {
 	Seed uint64
 	// Function, unless it is nil, says that the source is a library, and which of its functions to call.
 	Function []byte
+	// OwnWordsOnly keeps data out of the text of the script's error.
+	OwnWordsOnly bool
 
 	listing *Library // gets the library's functions, in place of a call
 }

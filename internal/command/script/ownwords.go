@@ -1,0 +1,90 @@
+package script
+
+import (
+	"bytes"
+	"regexp"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+// An error that is stored where no erasure reaches it must quote no data. So with Invocation.OwnWordsOnly it keeps
+// what is written in the code, or else a command's refusal, and ends in dots where anything else begins.
+
+// maxPieces is how many of the code's strings an error may be joined from. Many short ones could spell anything.
+const maxPieces = 3
+
+// errorStart is what the machine puts before a script's words.
+var errorStart = regexp.MustCompile(`^(ERR )?(` + chunkName + `:\d+: )?`)
+
+// ownWords takes the text with which a run has failed.
+func (m *machine) ownWords(text string) string {
+	if !m.in.OwnWordsOnly {
+		return text
+	}
+	kept := len(errorStart.FindString(text))
+	if m.refusal != "" && strings.HasPrefix(text, m.refusal) {
+		kept = len(m.refusal)
+	} else {
+		kept = max(kept+joinedLength(m.program.proto, text[kept:]), joinedLength(m.program.proto, text))
+	}
+	switch kept {
+	case len(text):
+		return text
+	case 0:
+		return "ERR ..."
+	}
+	return text[:kept] + "..."
+}
+
+// joinedLength returns how much of the text's start is made of the code's strings.
+func joinedLength(code *lua.FunctionProto, text string) (length int) {
+	for range maxPieces {
+		length += longestString(code, text[length:])
+	}
+	return length
+}
+
+// longestString returns the length of the longest of the code's strings that starts the text. A format counts up to its first verb.
+func longestString(code *lua.FunctionProto, text string) (length int) {
+	for _, constant := range code.Constants {
+		written, _ := constant.(lua.LString)
+		piece := string(written[:min(len(written), maxErrorText)])
+		if !strings.HasPrefix(text, piece) {
+			piece, _, _ = strings.Cut(piece, "%")
+		}
+		if strings.HasPrefix(text, piece) {
+			length = max(length, len(piece))
+		}
+	}
+	for _, inner := range code.FunctionPrototypes {
+		length = max(length, longestString(inner, text))
+	}
+	return length
+}
+
+// noteRefusal takes the error reply to m.words, and keeps it up to the first word that may quote one of them.
+func (m *machine) noteRefusal(reply []byte) {
+	text := bytes.TrimSuffix(reply[1:], []byte("\r\n"))
+	m.refusal = ""
+	for word := range bytes.SplitAfterSeq(text, []byte(" ")) {
+		m.step(len(m.words))
+		if m.refusal != "" && m.mayQuote(word) {
+			return
+		}
+		m.refusal += string(word)
+	}
+}
+
+func (m *machine) mayQuote(word []byte) bool {
+	for _, argument := range m.words {
+		start := argument[:min(len(argument), 8)] // An error may clip it, and has spaces for its line breaks.
+		if end := bytes.IndexAny(start, " \r\n"); end >= 0 {
+			start = start[:end]
+		}
+		if len(argument) > 0 && (bytes.HasPrefix(word, start) || bytes.HasPrefix(bytes.TrimPrefix(word, []byte("'")), start)) {
+			return true
+		}
+	}
+	return false
+}
