@@ -28,7 +28,7 @@ so one dead node would have stopped backups just when they matter most. The chai
 
 - A backup or a new archive starts late by up to one move, which may be hours at a low `--copy-rate`. A running archive is not affected.
 - While a move is stalled and both its chains answer, as with a cut link or no majority of managers, there is no backup at all. That can be mended, so no flag gets past it.
-- A move whose chain is down may never end, and the other chains must still be rescued. So `--partial` goes on after half a minute, and warns.
+- A move whose chain is down may never end, and the other chains must still be rescued. So `--partial --spare-rows` goes on after half a minute.
 - A copy that starts over while the backup waits counts as stalled until it is past its earlier mark. The backup then fails, and can be run again.
 - A cluster that has ever moved slots gets one more question for each chain. That was not timed.
 
@@ -40,5 +40,6 @@ so one dead node would have stopped backups just when they matter most. The chai
 - **Held:** rescues with either end of a split or a merge down or lost, each restored and read. Six backups and an archive while the number of chains changed every 1.5 s, under sales:
   each backup took under 6 s and lacked the player who had just been erased, and in the four that were restored every sale was whole.
 
-**Left.** A rescue may hold a player whose erasure had reached only the chain that is down. Nothing that can be read knows of that erasure. To refuse, or to leave out the other chain,
-would give up the only backup of sound data. The spare rows alone could be left out of a target, but its tenure would then claim rows that the files lack, and a restored target could acquire the slots without them.
+**A rescue needs consent.** It may hold a player whose erasure had reached only the chain that is down, and nothing that can be read knows of that erasure.
+`--partial` used to warn and go on, so a scheduled backup could keep that player unnoticed. It now stops before it writes anything, unless `--spare-rows` is given too. The same test shows both.
+To refuse for good, or to leave out the other chain, would give up the only backup of sound data. The spare rows alone could be left out of a target, but its tenure would then claim rows that the files lack, and a restored target could acquire the slots without them.

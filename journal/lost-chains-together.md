@@ -90,7 +90,7 @@ That was done about 70 times: at rest, amid splits and amid merges, and with the
 
 ## Left
 
-- If both chains of an unfinished split are lost, the target's slots come back as of the last cut, and the command prints that time. Its recent changes could be used,
+- If both chains of an unfinished split are lost, the target's slots come back as of the last cut, and the command prints that time and [lists the later writes](bugs/wharf_source_first_drops_archived_writes.md). Its recent changes could be used,
   but each rule that asks whether a half stands would need a third kind of slot. That is more inference, for at most one `--every` of writes, so it waits for the evidence.
 - If a move's other end is left out, and its disks come back, they may know a verdict that the restore did not. The list is called incomplete, and no repeat pays twice.
 

@@ -107,12 +107,13 @@ recent changes. A backup from before cuts existed is reported as `NOT OF ONE INS
 Backups and archives go on while chains [split and merge](../docs/run/growing.md), and every kind of restore works from any cut.
 But **a backup or a new archive begins only once the moves that are under way have ended,** since their second copies may have
 erased players. It waits while they make progress, and fails once they have made none for half a minute.
-`--partial` gets past that only if one chain of the move cannot be read, so that the others can be rescued.
-The backup then warns that it may hold players whose erasure had reached only that chain.
+`--partial` with `--spare-rows` gets past that only if one chain of the move cannot be read, so that the others can be rescued.
+The backup may then hold players whose erasure had reached only that chain.
 
 `--chain` has these limits:
 
 - Slots that the lost chain has gained since the cut come back as of the cut, without recent changes, and that is the time printed.
+  The writes that the archive has of them are listed, and its erasures are made again.
   Its other slots keep theirs, and transfers between the two are listed. That needs `--partial` if another chain is lost too.
   A line may then say that both halves are undone. Compensate for neither.
 - If it has given slots away since, transfers between those slots and the ones it kept are listed by ID alone.

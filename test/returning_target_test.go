@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/tallow-arcade/picket/client"
 	"github.com/tallow-arcade/picket/internal/lab/cluster"
 	"github.com/tallow-arcade/picket/internal/lab/cluster/clustertest"
@@ -34,6 +36,17 @@ type unseenMove struct {
 
 // finishUnseen leaves a backup from before the move in dir, or else an archive that has the write.
 func finishUnseen(t *testing.T, from, to int, archived bool) *unseenMove {
+	m := beforeUnseenMove(t, from, to)
+	if archived {
+		archiveDuring(t, clustertest.Binary(t), m.c, m.dir, func() { m.finish(to) })
+	} else {
+		picket(t, m.c, "backup", m.dir)
+		m.finish(to)
+	}
+	return m
+}
+
+func beforeUnseenMove(t *testing.T, from, to int) *unseenMove {
 	c := clustertest.Start(t, cluster.Config{Managers: 1, Nodes: max(from, to), Settings: view.Settings{Chains: from, Replicas: 1}, Prepare: func(p *cluster.Process) {
 		if p.Role == cluster.Node {
 			p.Argv = append(p.Argv, "--copy-rate=128KiB")
@@ -46,12 +59,6 @@ func finishUnseen(t *testing.T, from, to int, archived bool) *unseenMove {
 		rand.Read(save)
 		_, err := store.Commit(clustertest.Context(t), client.NewTxn().Set(fmt.Sprint("save:", p), string(save)))
 		must(t, err)
-	}
-	if archived {
-		archiveDuring(t, clustertest.Binary(t), c, m.dir, func() { m.finish(to) })
-	} else {
-		picket(t, c, "backup", m.dir)
-		m.finish(to)
 	}
 	return m
 }
@@ -183,4 +190,51 @@ func TestTheRestoreOfAMergesTargetCoversTheSlotsThatItAcquired(t *testing.T) {
 	if value, err := m.store.Get(clustertest.Context(t), m.key); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("the erased player's key reads %q, %v", value, err)
 	}
+}
+
+// B8
+//
+//ci:long
+func TestTheRestoreOfALostSplitNamesTheWritesThatItLeavesOut(t *testing.T) {
+	t.Parallel()
+	m := beforeUnseenMove(t, 1, 2)
+	ctx, leaver := clustertest.Context(t), ""
+	for i := 0; leaver == "" || view.EvenChain(view.SlotOf([]byte(leaver)), 2) != 1; i++ {
+		leaver = fmt.Sprintf("{q:%d}name", i)
+	}
+	_, err := m.store.Commit(ctx, client.NewTxn().Set(leaver, "Ada"))
+	must(t, err)
+	archiver := exec.CommandContext(t.Context(), clustertest.Binary(t), "archive", m.dir, "--every=500ms", "--recent-every=200ms", "--hold=1s", "--managers", managers(m.c))
+	must(t, archiver.Start())
+	defer archiver.Wait()
+	defer archiver.Process.Kill()
+	cuts := func() int {
+		files, _ := os.ReadDir(filepath.Join(m.dir, "cuts"))
+		return len(files)
+	}
+	m.until("the first cut", func() bool { return cuts() > 0 })
+	m.finish(2)
+	before := cuts()
+	m.until("a cut after the hand-over", func() bool { return cuts() >= before+3 })
+	m.source.Kill() // So there is no further cut.
+	target, last := redis.NewClient(&redis.Options{Addr: m.target.Addr}), rand.Text()
+	defer target.Close()
+	for _, txn := range [][]any{{"TXN", leaver, "leave", 2, "TAGERASE", leaver}, {"TXN", m.key, "late-purchase", 3, "SET", m.key, last}} {
+		eventually(t, func(ctx context.Context) error { return target.Do(ctx, txn...).Err() })
+	}
+	m.until("the archive to have the purchase", func() bool { // A file that is being written has no such name.
+		rounds, _ := filepath.Glob(filepath.Join(m.dir, "recent", strings.Repeat("[0-9]", 12)))
+		return slices.ContainsFunc(rounds, func(round string) bool { return len(filesWith(round, last)) > 0 })
+	})
+	m.loseBoth()
+	out := m.restore(m.From)
+	if !strings.Contains(out, fmt.Sprintf("restored chain %d ", m.From)) || !strings.Contains(out, `"late-purchase": it changed ["`+m.key) {
+		t.Errorf("the purchase is not listed:\n%s", out)
+	}
+	eventually(t, func(ctx context.Context) error {
+		if value, err := m.store.Get(ctx, leaver); !errors.Is(err, client.ErrNotFound) {
+			return fmt.Errorf("the erased player's key reads %q, %v", value, err)
+		}
+		return nil
+	})
 }

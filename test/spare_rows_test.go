@@ -78,5 +78,16 @@ func TestTheOtherChainsAreRescuedAmidAMergeWhoseSourceIsDown(t *testing.T) {
 	picket(t, c, "settings", "--chains=1")
 	status := await(t, c, "the copy has begun", func(s *control.Status) bool { return len(s.Moves) > 0 && s.Moves[0].Done > 0 })
 	c.Process(status.Chain(status.Moves[0].From).Members[0]).Kill()
-	expectRefusal(t, "only 1 of 2 chains", "backup", t.TempDir(), "--partial", "--managers", managers(c))
+	t.Run("without consent", func(t *testing.T) {
+		t.Parallel()
+		backup := t.TempDir()
+		expectRefusal(t, "give --spare-rows too", "backup", backup, "--partial", "--managers", managers(c))
+		if files, _ := os.ReadDir(backup); len(files) > 0 {
+			t.Errorf("the backup has written %v", files)
+		}
+	})
+	t.Run("with it", func(t *testing.T) {
+		t.Parallel()
+		expectRefusal(t, "only 1 of 2 chains", "backup", t.TempDir(), "--partial", "--spare-rows", "--managers", managers(c))
+	})
 }

@@ -51,7 +51,8 @@ func readKeys[Key any](path string, parse func(io.Reader) ([]Key, error)) ([]Key
 
 type backupCommand struct {
 	copyFlags
-	Partial bool `help:"Leave out any chain that cannot be read, and do without a cut if none can be had, rather than fail. The exit code is then 3."`
+	Partial   bool `help:"Leave out any chain that cannot be read, and do without a cut if none can be had, rather than fail. The exit code is then 3."`
+	SpareRows bool `env:"-" help:"With --partial, go on though one chain of a split or merge is down. The other's copy of its rows may have players who were erased."`
 }
 
 func (c *backupCommand) Help() string {
@@ -60,7 +61,7 @@ func (c *backupCommand) Help() string {
 
 func (c *backupCommand) Run(ctx context.Context) error {
 	m, err := c.run(func(o backup.Options) (*backup.Manifest, error) {
-		o.Partial = c.Partial
+		o.Partial, o.SpareRows = c.Partial, c.SpareRows
 		return backup.Take(ctx, o, c.Location)
 	})
 	if err != nil {

@@ -22,6 +22,10 @@ func (c *restoreCommand) restoreChains(ctx context.Context) error {
 			defer printing.Unlock()
 			// The run may not live to tell the time afterwards, and a later run leaves out the chains that this one has opened.
 			fmt.Printf("The list of chain %d, as of %s, in place of any earlier one:\n", m.Chain, instant(m.AsOf))
+			if len(m.Writes.Txns)+len(m.Writes.Plain) > 0 {
+				fmt.Printf("Slots were moving, and go back to that time. The archive has later writes there, which are NOT RESTORED: %d TXNs, to be sent again\n", len(m.Writes.Txns))
+				printEachWrite(m.Writes)
+			}
 			printCrossings(m)
 		}
 		return backup.RestoreChains(ctx, o, c.Location, c.Chain, c.Erase)
@@ -34,7 +38,7 @@ func (c *restoreCommand) restoreChains(ctx context.Context) error {
 		did = "would restore"
 	}
 	for _, m := range all {
-		fmt.Printf("%s chain %d with every write that was acknowledged before %s, and with %d tags of --erase erased\n",
+		fmt.Printf("%s chain %d with every write that was acknowledged before %s, and with %d tags of --erase or of the archive's later erasures erased\n",
 			did, m.Chain, instant(m.AsOf), len(m.Erased))
 		printFunctions(m)
 		printDoubt(m.Doubt)

@@ -101,8 +101,12 @@ func (c *restoreCommand) restoreTag(ctx context.Context, o backup.Options) (*bac
 }
 
 func printWrites(w backup.UndoneWrites, which string) {
-	const maxKeys = 10
 	fmt.Printf("%d TXNs %s are undone. Their IDs stay spent, so a repeat gets the first reply and applies nothing\n", len(w.Txns), which)
+	printEachWrite(w)
+}
+
+func printEachWrite(w backup.UndoneWrites) {
+	const maxKeys = 10
 	for _, txn := range w.Txns {
 		ids := strings.Trim(fmt.Sprintf("%q", txn.IDs), "[]")
 		fmt.Printf("  %s: it changed %q", ids, txn.Keys[:min(len(txn.Keys), maxKeys)])

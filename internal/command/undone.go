@@ -18,11 +18,20 @@ type TagWrite struct {
 
 // TagWriteIn reports whether an entry's effects change a tag's keys, other than as a stage of a transfer, a restore or a move.
 func TagWriteIn(effects kv.Batch, tag []byte) (w TagWrite, found bool) {
+	return writeIn(effects, func(key []byte) bool { return isOfTag(key, tag) })
+}
+
+// WriteIn is TagWriteIn for the keys whose names are chosen.
+func WriteIn(effects kv.Batch, chosen func(name []byte) bool) (w TagWrite, found bool) {
+	return writeIn(effects, func(key []byte) bool { return key[0] == kv.SpaceData && chosen(key[keyPrefixLen:]) })
+}
+
+func writeIn(effects kv.Batch, chosen func(key []byte) bool) (w TagWrite, found bool) {
 	for op := range effects.Ops() {
 		switch {
 		case bytes.Equal(op.Key, outboxKey), isInbox(op.Key):
 			return TagWrite{}, false
-		case isOfTag(op.Key, tag):
+		case chosen(op.Key):
 			if name := op.Key[keyPrefixLen:]; len(w.Keys) == 0 || w.Keys[len(w.Keys)-1] != string(name) {
 				w.Keys = append(w.Keys, string(name))
 			}

@@ -13,3 +13,7 @@ Scripts: `wharf_source_first_drops_archived_writes`. **Fixed** for merges.
 - **Left.** By reading, a split's target has no slots in the map, and so cannot be restored first. Its slots go back to the last cut, whose time the source's restore prints.
   That is the limit of every slot that a lost chain has gained since the cut (B8), and the restore states it truly.
   [Taking the target's recent changes](../lost-chains-together.md#left) was weighed, and not built.
+- **Since then** the restore names what it leaves out: each TXN's ID and keys, and a count of the plain writes to each key. It makes the erasures among them again, so those players do not come back.
+  That goes for any slots that go back to the cut. `TestTheRestoreOfALostSplitNamesTheWritesThatItLeavesOut` shows both on real processes.
+- **Seen on the way.** An archive follows a split's target only from its first cut with that chain, and the hand-over does not ask for one, as a merge's does.
+  So for up to one `--every` the target's writes are in no file, and cannot be listed either.

@@ -39,6 +39,8 @@ type Options struct {
 	// It lets the restore of one chain or tag go on if not all transfers can ever be listed, and a feed or an export
 	// if not all later erasures can be found.
 	Partial bool
+	// SpareRows lets a partial backup hold the second copy of a move whose other chain is down, which may have erased players (B12).
+	SpareRows bool
 	// Empty names chains that a partial backup lacks, and which are to serve all the same. The others stay sealed.
 	Empty []view.ChainID
 	// Hold is the longest that a head holds its writes for a cut; 0 for DefaultHold.

@@ -54,7 +54,7 @@ type Mended struct {
 	Erased    []string // the keys whose tags were erased before the chain opened
 	Crossings []Crossing
 	Unpaid    []Unpaid
-	// Writes are what the restore of a tag undoes, beside its Crossings.
+	// Writes are what the restore of a tag undoes, beside its Crossings. Of a lost chain, they are those that the archive has and the restore leaves out.
 	Writes UndoneWrites
 	// Back is what other restores of the tag, made since the cut, had undone of the time before it.
 	// StillUndone is what its last restore before the cut undid. That is looked for only if no cut was named, or there has been a restore since.

@@ -127,6 +127,7 @@ func (l *loss) isFromCut(slot view.Slot) bool {
 func (l *loss) surveyOwn(ctx context.Context) error {
 	since := command.NewExcerpt(nil)
 	for _, effects := range l.source.recentOf(l.chain) {
+		l.noteDropped(effects)
 		if err := l.noteTransfer(ctx, l.chain, effects, since); err != nil {
 			return err
 		}

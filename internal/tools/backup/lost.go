@@ -248,6 +248,7 @@ func (l *loss) survey(ctx context.Context) error {
 		}
 		s.startAt(at[s.Chain])
 		for _, effects := range s.Entries {
+			l.noteDropped(effects)
 			if err := l.note(ctx, s.Chain, effects, since[s.Chain]); err != nil {
 				return err
 			}

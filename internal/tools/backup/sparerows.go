@@ -49,11 +49,14 @@ func awaitEarlierMoves(ctx context.Context, options Options) error {
 		return cmp.Or(err, ctx.Err())
 	case !c.eachLacksAChain(ctx, waiting):
 		return fmt.Errorf("%w; nothing was written; mend what `picket status` shows, and run this again once the move has ended", err)
+	case options.Partial && !options.SpareRows:
+		return fmt.Errorf("%w; nothing was written; only the chain that is down knows of those erasures, so bring that back, "+
+			"or give --spare-rows too, and delete this backup once you have a whole one", err)
 	case options.Partial:
 		slog.Warn("this backup may hold players whose erasure had reached only the chain that is down", "chains", waiting)
 		return nil
 	}
-	return fmt.Errorf("%w; nothing was written; one chain of the move is down, so bring that back, or give --partial to rescue the others", err)
+	return fmt.Errorf("%w; nothing was written; one chain of the move is down, so bring that back, or give --partial and --spare-rows to rescue the others", err)
 }
 
 // furthest has the most bytes that each move, by its target, has been seen to have copied.

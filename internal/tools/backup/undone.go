@@ -14,7 +14,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/tools/jsonline"
 )
 
-// UndoneWrites are what the restore of a tag undoes, other than transfers.
+// UndoneWrites are what a restore undoes, other than transfers.
 type UndoneWrites struct {
 	// Txns are in the order in which they ran.
 	Txns []UndoneTxn
@@ -29,8 +29,9 @@ type UndoneTxn struct {
 	SameRestored bool
 }
 
-func (u *UndoneWrites) note(effects kv.Batch, tag []byte) {
-	w, found := command.TagWriteIn(effects, tag)
+func (u *UndoneWrites) note(effects kv.Batch, tag []byte) { u.add(command.TagWriteIn(effects, tag)) }
+
+func (u *UndoneWrites) add(w command.TagWrite, found bool) {
 	if !found {
 		return
 	} else if len(w.IDs) > 0 {
