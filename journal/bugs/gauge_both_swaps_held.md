@@ -1,9 +1,15 @@
-# Two swaps that block each other are both refused if a node dies
+# Two swaps that block each other were both refused if a node died
 
-Script: `gauge_both_swaps_held`. **Open.** It loses nothing. `07516e4a` has it too.
+**Mended.** It lost nothing. `07516e4a` and `e1856781` have it.
 
 - **Found by** a tester of the core, on `a864a0e2`, in three runs of three.
 - **How it showed.** Both ended in `HELD`, where docs/use/transfers.md says that the older is done.
-- **Cause,** by reading. The younger gives way, but its refusal must commit in the older's home chain, which is failing over. The older gives up after half a second.
-- **Not tried,** for lack of time to test a fix. That time could stand still while the older's own chain cannot commit.
-- **Test.** `test/known/gauge_both_swaps_held.py`, which is expected to fail.
+- **Cause.** A delivery gives way to an older one that wants its goods, and after half a second to a younger one too. While the younger's try stood still in a failover, its wish stayed on record.
+  So the older gave up for one that was itself about to give way.
+- **Fix.** A younger one's wish counts only once it has been answered twice since the older began to wait: it has then seen the older's wish, and chosen to go on.
+  A delivery also looks for older ones after a try that failed, and a wish is kept for 2 s in place of 1, so that it cannot lapse between two quick tries.
+- **Cost,** reasoned. A transfer that waits while younger ones want its goods can give up two of their pauses later, which is at most a second.
+- **Measured.** Two swaps ran on a made-up clock, with a sixth of the messages held for up to 2 s and a tenth lost. Of 20,000 seeds, the older lost 1,439 before the mend, and in 75 neither was done.
+  After it, the older was done in all. Without the look after a failed try it lost 10 of 3,000, and with wishes of 1 s it lost 14 of 20,000.
+- **On real processes** the old script failed on `e1856781`, but held twice on `eba6c2f8`. With a member paused amid the swaps, `eba6c2f8` failed in one run of two, and the mend's first form held in both. That is too few to tell much.
+- **Tests.** `TestTheOlderSwapIsDoneThoughItsHomeFailsOver` fails without the mend. `TestAWaitingTransferSoonGivesUpForAYoungerThatGoesOnWaiting` keeps the rule that it narrows.

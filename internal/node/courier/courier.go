@@ -225,7 +225,8 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 	o.mu.Unlock()
 	var held time.Duration    // how long it has waited for a refund, which is not while the other chain gives no answer (T3)
 	var queued command.Serial // the newest transfer when that began
-	patient, aside := true, false
+	var known time.Time       // since when the other head has known without a break that it waits
+	patient, hasTime, aside := true, true, false
 	var way route
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		tried := time.Now()
@@ -240,6 +241,11 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 		if last, now := c.complainedAt.Load(), c.node.Uptime(); time.Since(began) > complainAfter &&
 			now-time.Duration(last) > complainAfter && c.complainedAt.CompareAndSwap(last, int64(now)) {
 			c.logger.Warn("a transfer is held up; its goods are safe, and it will be tried until it ends", "from", id, "to", d.To, "error", err)
+		}
+		if err != command.ErrInEscrow {
+			known = time.Time{}
+		} else if known.IsZero() || time.Since(tried) > longestPause {
+			known = time.Now()
 		}
 		if err == command.ErrInEscrow && held == 0 {
 			o.mu.Lock()
@@ -261,11 +267,12 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 		if !wait.Sleep(o.ctx, pause) {
 			return
 		}
+		byAny, byOlder := c.wanted.anyOf(d.Parcel.Holds(), command.Seniority{Number: d.Number, Origin: id}, known)
 		if err == command.ErrInEscrow {
 			held += min(time.Since(tried), pause+command.AwayPatience/4) // A longer try has likely waited out a failover.
-			byAny, byOlder := c.wanted.anyOf(d.Parcel.Holds(), command.Seniority{Number: d.Number, Origin: id})
-			patient = !byOlder && (held < command.AwayPatience || held < longestWait && !byAny)
+			hasTime = held < command.AwayPatience || held < longestWait && !byAny
 		}
+		patient = hasTime && !byOlder // Also after a failed try, whose answer may only have been lost.
 	}
 	o.mu.Lock()
 	o.queue.Settled(d)

@@ -16,12 +16,14 @@ import (
 // to the head that carries it, so its courier can tell.
 //
 // If only younger ones wait for its goods, or its lane has no room for it to wait, it gives up after command.AwayPatience.
+// A younger one may be about to give way, and both must not. So it counts only once it has been told to wait since this
+// delivery began to, and has then asked to wait again.
 
 const (
 	// longestWait outlasts a failover of the holder's other chain. That chain may stay down, and the delivery must still end.
 	longestWait = 15 * time.Second
-	// wantedFor outlasts the pause between two tries of a delivery.
-	wantedFor = 2 * longestPause
+	// wantedFor outlasts two tries of a delivery and the pause between them, unless a try takes longer than a pause can.
+	wantedFor = 4 * longestPause
 )
 
 // wanted has the deliveries to this node that are waiting for goods.
@@ -29,6 +31,8 @@ type wanted struct {
 	mu      sync.Mutex
 	wishes  map[command.Seniority]wish
 	waiters map[string][]command.Seniority // by goods, oldest first
+	// renewed has, by goods, the latest time at which a delivery was told to wait that has since been told so again.
+	renewed map[string]time.Time
 }
 
 type wish struct {
@@ -36,17 +40,22 @@ type wish struct {
 	asked time.Time
 }
 
-// note takes each try of a delivery.
+// note takes each try of a delivery that gets an answer.
 func (w *wanted) note(who command.Seniority, goods string, waits bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	before, renewed := w.wishes[who], w.renewed[goods]
 	w.forget(who)
 	if !waits {
 		return
 	}
 	if w.wishes == nil {
-		w.wishes, w.waiters = map[command.Seniority]wish{}, map[string][]command.Seniority{}
+		w.wishes, w.waiters, w.renewed = map[command.Seniority]wish{}, map[string][]command.Seniority{}, map[string]time.Time{}
 	}
+	if before.goods == goods && before.asked.After(renewed) {
+		renewed = before.asked
+	}
+	w.renewed[goods] = renewed
 	place, _ := slices.BinarySearchFunc(w.waiters[goods], who, command.Seniority.Compare)
 	w.wishes[who], w.waiters[goods] = wish{goods, time.Now()}, slices.Insert(w.waiters[goods], place, who)
 }
@@ -60,16 +69,17 @@ func (w *wanted) forget(who command.Seniority) {
 	w.waiters[old.goods] = slices.DeleteFunc(w.waiters[old.goods], func(other command.Seniority) bool { return other == who })
 	if len(w.waiters[old.goods]) == 0 {
 		delete(w.waiters, old.goods)
+		delete(w.renewed, old.goods)
 	}
 }
 
-// anyOf reports whether any delivery is waiting for some of a transfer's goods, and whether an older one is.
-func (w *wanted) anyOf(goods []string, holder command.Seniority) (byAny, byOlder bool) {
+// anyOf reports whether any delivery has chosen since some time to go on waiting for a transfer's goods, and whether an older one waits.
+func (w *wanted) anyOf(goods []string, holder command.Seniority, since time.Time) (byAny, byOlder bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, g := range goods {
 		if waiters := w.waiters[g]; len(waiters) > 0 {
-			byAny, byOlder = true, byOlder || waiters[0].Compare(holder) < 0
+			byAny, byOlder = byAny || w.renewed[g].After(since), byOlder || waiters[0].Compare(holder) < 0
 		}
 	}
 	return byAny, byOlder
@@ -94,18 +104,22 @@ type arrival struct {
 	chain.Write
 	request *command.Request
 	courier *Courier
+	goods   string // for which it waits, if it does
+	waits   bool
 	beside  bool
 }
 
 func (a *arrival) Execute(state kv.Reader, turn kv.Turn) kv.Batch {
 	effects := a.Write.Execute(state, turn)
-	goods, waits := a.request.HeldGoods()
-	a.courier.wanted.note(a.request.Seniority(), goods, waits)
+	a.goods, a.waits = a.request.HeldGoods()
 	a.beside = len(effects) > 0 && a.request.PaidBeside()
 	return effects
 }
 
 func (a *arrival) Done(err error) {
+	if err == nil {
+		a.courier.wanted.note(a.request.Seniority(), a.goods, a.waits)
+	}
 	if err == nil && a.beside {
 		a.courier.noteUnclaimed(a.request.Slot())
 	}

@@ -149,3 +149,52 @@ func TestARingOfSwapsEndsThoughItsHeadsKeepMoving(t *testing.T) {
 		})
 	}
 }
+
+// The younger swap's deliveries go to the older's home, which stands still from some try on, before or after that has run.
+func TestTheOlderSwapIsDoneThoughItsHomeFailsOver(t *testing.T) {
+	for stalledTry := 1; stalledTry <= 2; stalledTry++ {
+		for _, runsFirst := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				h := &home{state: kv.NewMemory()}
+				for _, words := range []string{"SET {a}x 1", "SET {b}y 1",
+					"TRANSFER {a} older NOWAIT 4 GIVE {a}x {b}x 1 4 GIVE {b}y {a}y 1", "TRANSFER {b} younger NOWAIT 4 GIVE {b}y {a}y 1 4 GIVE {a}x {b}x 1"} {
+					h.run(t, fields(words))
+				}
+				courier, tries := NewCourier("n1", h, slog.New(slog.DiscardHandler)), 0
+				courier.send = func(_ context.Context, _ view.ChainID, words [][]byte) ([]byte, error) {
+					stalls := false
+					if slices.ContainsFunc(words, func(word []byte) bool { return command.Is(word, "younger") }) {
+						tries++
+						stalls = tries == stalledTry
+					}
+					if stalls && !runsFirst {
+						time.Sleep(3 * time.Second)
+					}
+					w := &incoming{request: parse(t, words)}
+					h.Replica(0).Write(courier.Receive(w.request, w))
+					if stalls && runsFirst {
+						time.Sleep(3 * time.Second)
+					}
+					return w.reply, nil
+				}
+				courier.Stirred(0)
+				go courier.Run(t.Context())
+				time.Sleep(5 * time.Second)
+				if got := string(h.run(t, fields("OUTCOME {a} older"))); got != "+DONE\r\n" {
+					t.Errorf("with try %d stalled (it runs first: %v), the older is %q", stalledTry, runsFirst, got)
+				}
+			})
+		}
+	}
+}
+
+func TestAWaitingTransferSoonGivesUpForAYoungerThatGoesOnWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outcome := carryAll(t, time.Hour, append(slices.Clone(lastUnit),
+			"TRANSFER {shop} younger NOWAIT 4 GIVE {rich}c {shop}c 1000")...)
+		time.Sleep(outcomeWithin)
+		if claim, younger := outcome("{rich} claim"), outcome("{shop} younger"); !strings.HasPrefix(claim, "-HELD") || younger != "+DONE" {
+			t.Errorf("the claim is %q, and the younger %q", claim, younger)
+		}
+	})
+}
