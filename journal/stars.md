@@ -127,6 +127,27 @@ One chain took 1 MB values from eight clients for 14 s, and another took single 
 
 The other chain suffers since it has that head as a member, whose marks wait behind the entries.
 
+### Taking turns at a full link
+
+**Decision: a head runs no write while one of its links has over 512 KiB to send,** and its node's chains take turns there. A write that waits has not run, so nothing is in doubt, and a link that moves counts as progress (W7).
+A data socket keeps at most 256 KiB unsent (`TCP_NOTSENT_LOWAT`), so that the queue is where it can be seen.
+
+The load is the one above, at 100 Mbit/s, on four shared cores. Each row adds to the one before (measured, two runs each but for the first).
+
+| | Large writes | Errors | The other chain's median |
+|---|--:|--:|--:|
+| eba6c2f8 | 21 | 34 | |
+| Heads take turns | 24, 24 | 44, 65 | |
+| A node is not late for its own flood | 49, 48 | 1, 0 | 990, 310 ms |
+| A turn waits for room, and marks and commit points pass a full link on the probes' connection | 49, 49 | 0, 0 | 47, 47 ms |
+
+- **My wrong guess** was that the turns would be enough. The errors came with the changes of head, after which the old head forwarded every value over its full link.
+- **A flood is a full link while the node sends over twice what it receives.** A node whose network is slow under an even load sends no more than it receives, so it still steps aside (reasoned).
+- **A star still carries under a third of a line's large writes** on one chain, since 49 are what the head's link can send four times. A small write at the same head waits for its turn: 1.5 s beside three flooded chains.
+- **With all 24 chains of six nodes flooded** by 48 clients, 4 writes of 303 still failed. With eba6c2f8 and `e1856781`, over three quarters failed, and at most 70 succeeded (one run each, side by side).
+  A chain's turn at one link adds its entry to three others, however full those are, which is the likely cause (reasoned).
+- **Not built:** charging the clients' window four times. It lets a write of each client pass after 100 ms without a turn, and the node that forwards a write knows nothing of the head's links.
+
 ## Net lines
 
 About +800 in the product, and +300 in tests and the simulator. Much of it gives old state new types: `flow`, `dirty` and `question`.

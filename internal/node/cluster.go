@@ -112,7 +112,9 @@ func (n *node) join(m *view.Map) *cluster {
 		RequiredFormat: func() format.Level { return c.latest.Load().Settings.RequiredFormat },
 		Deliver:        n.deliver, DeliverSignals: n.deliverSignals, Expect: c.expectMessages, Refused: n.onRefused, Now: now,
 		Led: n.session.HasLeader, Marks: n.session.Marks, Believe: n.session.Believe, AfterTurn: n.rounds.turnsEnd.Wake,
+		LinkMoved: c.linkMoved,
 	})
+	n.background(c.mesh.Wait)
 	// Clients are served from the moment that c is stored, and would take a chain with no view for one that is not ours.
 	for id, entry := range m.Chains {
 		c.chains.noteEntry(view.ChainID(id), entry)

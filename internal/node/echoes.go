@@ -82,6 +82,9 @@ func (e *echoes) run() {
 			e.meet(m)
 		}
 		e.mu.Lock()
+		if n.cluster.Load().mesh.Flooded(now()) {
+			e.watch.NoteFlood(now())
+		}
 		next, late := e.watch.Look(now()), e.watch.Lateness()
 		wantsQueued := e.watch.WantsQueued(now())
 		e.mu.Unlock()

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/net/peer"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
 )
@@ -25,5 +26,12 @@ func (n *node) deliverSignals(now chain.Time, from string, signals []chain.Signa
 			kept.Entries = slices.Clone(s.Entries)
 			r.post(func(logic *chain.Replica) { logic.ReceiveSignal(now, from, &kept) })
 		}
+	}
+}
+
+func (c *cluster) linkMoved(id view.ChainID, turn bool) {
+	moved := func(logic *chain.Replica) { logic.LinkMoved(now(), turn) }
+	if r := c.replica(id); r != nil && !r.tryStep(moved) {
+		r.post(moved)
 	}
 }

@@ -64,6 +64,9 @@ type link struct {
 
 func (r *replica) Link(name string) chain.Link { return link{r, name} }
 
+func (link) Excess() int        { return 0 }
+func (link) Await(view.ChainID) {}
+
 func (l link) Signal(s chain.Signal) {
 	s.Entries = slices.Clone(s.Entries)
 	l.from.send(l.to, s.Message(), &s)

@@ -37,12 +37,15 @@ type link struct {
 	used atomic.Bool
 	// carriesData is unset for the links of leases and probes, which no request waits for.
 	carriesData bool
+	// bypass takes marks and commit points while this link is full, since other heads' chains wait for those.
+	bypass *link
 
 	mu      sync.Mutex
 	urgent  bool
 	running bool
 	conn    net.Conn // nil while it has none
 	queue   frames
+	turns   turns
 
 	writing sync.Mutex          // guards the rest
 	seal    func([]byte) []byte // encrypts
@@ -61,15 +64,21 @@ func (l *link) enqueue(m *chain.Message) {
 	defer l.mu.Unlock()
 	if l.admit(l.mesh.pace().holds(m)) {
 		l.queue.add(m)
+		l.weigh()
 	}
 }
 
 // Signal makes it a chain.Link.
 func (l *link) Signal(s chain.Signal) {
+	if s.Kind != chain.Append && l.Excess() > 0 && l.bypass != nil {
+		l.bypass.Signal(s)
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.admit(l.mesh.pace().holdsSignal(s.Kind)) {
 		l.queue.addSignal(&s)
+		l.weigh()
 	}
 }
 
@@ -81,11 +90,16 @@ func (l *link) admit(patient bool) bool {
 	} else if len(l.queue.bytes) == 0 {
 		l.mesh.patient.add(l)
 	}
+	l.start()
+	return len(l.queue.bytes) < maxQueuedBytes
+}
+
+// start needs the lock.
+func (l *link) start() {
 	if !l.running {
 		l.running = true
 		go l.run()
 	}
-	return len(l.queue.bytes) < maxQueuedBytes
 }
 
 func (l *link) flush() {
@@ -105,7 +119,11 @@ func (l *link) tryWrite() bool {
 	}
 	l.takeQueue()
 	l.written, _ = l.direct.TryWrite(l.batch) // The goroutine meets any error again.
-	return l.written == len(l.batch)
+	if l.written < len(l.batch) {
+		return false
+	}
+	l.endBatch()
+	return true
 }
 
 func (l *link) takeQueue() {
@@ -114,8 +132,10 @@ func (l *link) takeQueue() {
 	}
 	l.mu.Lock()
 	l.batch, l.written = l.queue.take(l.batch), 0
-	l.urgent = false
+	l.urgent, l.turns.sending = false, len(l.batch)
+	l.weigh()
 	l.mu.Unlock()
+	l.mesh.traffic.sent.Add(int64(len(l.batch)))
 	l.nudger.wrote(len(l.batch))
 	l.batch = l.seal(l.batch)
 	l.used.Store(true)
@@ -130,8 +150,15 @@ func (l *link) run() {
 		l.serve()
 	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	waiting := l.turns.waiting
 	l.queue, l.urgent, l.running = frames{}, false, false
+	l.turns.sending, l.turns.waiting = 0, nil
+	l.weigh()
+	l.mu.Unlock()
+	for _, id := range waiting {
+		l.mesh.tellMoved(id, true)
+		l.mesh.Flush()
+	}
 }
 
 // serve makes one connection, and uses it until it is idle or breaks.
@@ -145,6 +172,9 @@ func (l *link) serve() (broke bool) {
 		return false
 	}
 	socket, seal := transport.SplitWrites(conn)
+	if l.carriesData {
+		transport.LimitUnsent(socket, socketBytes)
+	}
 	l.attach(socket, seal)
 	if err = l.pump(conn, socket); err != nil {
 		l.mesh.Logger.Info("lost the link to a node", "peer", l.node, "error", err)
@@ -183,6 +213,7 @@ func (l *link) pump(conn, socket net.Conn) error {
 		if err := l.write(socket); err != nil {
 			return err
 		}
+		l.giveTurns()
 		for woken := false; !woken; {
 			select {
 			case <-l.wake:
@@ -204,6 +235,7 @@ func (l *link) pump(conn, socket net.Conn) error {
 func (l *link) write(socket net.Conn) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
+	defer l.endBatch()
 	if err := l.finishBatch(socket); err != nil {
 		return err
 	}

@@ -45,6 +45,8 @@ type Options struct {
 	DeliverSignals func(now chain.Time, from string, signals []chain.Signal)
 	// AfterTurn has EndTurn called once the clients that are ready have been served. Only a Mesh that is given a Pace needs it.
 	AfterTurn func()
+	// LinkMoved is chain.Replica.LinkMoved, for a chain that awaits a link. It must not wait for the replica.
+	LinkMoved func(id view.ChainID, turn bool)
 	// Refused says that nothing listens where a node should.
 	Refused func(node string)
 	Now     func() chain.Time
@@ -65,6 +67,8 @@ type Mesh struct {
 	// These links have messages to flush. A patient link has only such as the pace holds.
 	urgent, patient linkSet
 	paced           atomic.Uint32 // a Pace
+	traffic         traffic
+	telling         sync.RWMutex // held to read during each call of LinkMoved
 }
 
 // NewMesh returns a Mesh that lasts until ctx ends.
@@ -76,7 +80,7 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 
 // links are those to one node. Lease messages have their own: behind a long
 // queue of entries they would make a busy node seem dead (M2). So do probes, or that queue
-// would pass for a jam (M10). Theirs is connected only after a chain has stood still.
+// would pass for a jam (M10). Theirs is connected only after a chain has stood still, or as a bypass.
 type links struct{ leases, probes, rest *link }
 
 func isLease(m *chain.Message) bool {
@@ -111,7 +115,7 @@ func (m *Mesh) addPeer(node string) links {
 	peers := maps.Clone(*m.peers.Load())
 	if _, ok := peers[node]; !ok {
 		peers[node] = links{newLink(m, node), newLink(m, node), newLink(m, node)}
-		peers[node].rest.carriesData = true
+		peers[node].rest.carriesData, peers[node].rest.bypass = true, peers[node].probes
 		m.peers.Store(&peers)
 	}
 	return peers[node]

@@ -49,6 +49,7 @@ func (r *Receiver) Receive(conn io.Reader) error {
 		return err
 	}
 	r.arrived = r.mesh.Now()
+	r.mesh.traffic.received.Add(int64(n))
 	rest, needed := r.buffer[:r.filled+n], 0
 	for len(rest) >= frameHeader {
 		size := binary.LittleEndian.Uint32(rest)

@@ -112,6 +112,7 @@ type node struct {
 	damaged   bool
 	skew      time.Duration // of its time of day
 	clock     *timeofday.Clock
+	excess    map[string]int // on its link to each node
 
 	log     []kv.Entry // what is synced; the first entry has Seq floor+1
 	saved   []kv.Entry // an earlier log
@@ -164,6 +165,10 @@ func (n *node) Send(to string, m chain.Message) {
 type link struct{ from, to *node }
 
 func (n *node) Link(to string) chain.Link { return link{n, n.world.node(to)} }
+
+func (l link) Excess() int { return l.from.excess[l.to.name] }
+
+func (l link) Await(view.ChainID) { l.from.printf("%s awaits its link to %s", l.from.name, l.to.name) }
 
 func (l link) Signal(s chain.Signal) {
 	s.Entries = slices.Clone(s.Entries)

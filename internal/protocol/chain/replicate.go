@@ -16,6 +16,7 @@ type replication struct {
 	// links has one for each mate of a star. Its memory is usualLinks, in a chain of up to five.
 	links      []Link
 	usualLinks [4]Link
+	linkTurn   linkTurn
 }
 
 // want remembers a request for missing entries, so that a gap is asked about
@@ -27,7 +28,7 @@ type want struct {
 
 func (r *Replica) startReplication() {
 	r.stream.Start(r.view, r.place, r.log.committed)
-	r.links, r.lastWant = r.usualLinks[:0], want{}
+	r.links, r.linkTurn, r.lastWant = r.usualLinks[:0], notQueued, want{}
 	for i := 0; r.stream.IsStar() && i < len(r.mates); i++ {
 		r.links = append(r.links, r.host.Link(r.mates[i].Node))
 	}

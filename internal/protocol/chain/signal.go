@@ -22,6 +22,10 @@ type Signal struct {
 type Link interface {
 	// Signal is Host.Send for a Signal.
 	Signal(Signal)
+	// Excess returns how many more bytes wait to be sent than should, which is usually none.
+	Excess() int
+	// Await joins the link's queue of chains. LinkMoved follows each time that it has sent some, until the chain has had its turn.
+	Await(view.ChainID)
 }
 
 // Message returns the long form, which shares the entries.

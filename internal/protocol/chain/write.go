@@ -79,9 +79,16 @@ func (r *Replica) runWrites() {
 		return
 	}
 	r.budget = EventBudget
-	ran := 0
+	ran, forwarded := 0, r.log.bytes
 	for _, w := range r.held {
 		if r.backlogged() || r.aboutToUnseal() || r.awaitsHuge() || r.long != nil || r.awaitsMajority(w) {
+			break
+		}
+		if r.log.bytes-forwarded > MaxMessageBytes { // The links know only of what they have been given.
+			r.forward()
+			forwarded = r.log.bytes
+		}
+		if r.awaitsLink() {
 			break
 		}
 		r.execute(w)

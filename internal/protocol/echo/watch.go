@@ -91,6 +91,7 @@ type Watch struct {
 	cores                 cores
 	// stallAsked is when the peers were last asked about a sync that is overdue, and probedAt when the disk was.
 	stallAsked, probedAt Time
+	floodUntil           Time // see NoteFlood
 
 	stall, lasting view.Lateness
 }
@@ -240,6 +241,10 @@ func (w *Watch) pace(now Time, disk Disk) Pace {
 	return pace
 }
 
+// NoteFlood says that the node has filled its links with its own heads' entries. Its echoes wait behind those, so for
+// a second they say nothing of its health. Taking it out would only pass that work to the next head.
+func (w *Watch) NoteFlood(now Time) { w.floodUntil = now + time.Second }
+
 // Receive handles an echo. It reports whether a Look should follow at once.
 func (w *Watch) Receive(now Time, from string, e Echo) (look bool) {
 	if !e.Answer {
@@ -262,6 +267,8 @@ func (w *Watch) Receive(now Time, from string, e Echo) (look bool) {
 	}
 	if e.Answer {
 		p.owedSince = 0
+	}
+	if e.Answer && now >= w.floodUntil {
 		w.round.noteTrip(max(now-e.Asked-p.Distance, 0))
 	}
 	return e.Answer && e.Asked == w.stallAsked && w.stall.Cause == ""
