@@ -20,6 +20,8 @@ import (
 const (
 	// The rest of a shared segment is garbage from the start, so at least this part of the log must be large values.
 	leastValueShare = 2.0 / 3
+	// Data that only grows keeps that garbage for good, and a disk that fills would have to copy all the values to be rid of it.
+	leastGrowingShare = 15.0 / 16
 	// Segments are small, and each new file copies the list of all.
 	mostSharedFiles = 4096
 	// A log that has begun no segment for so long has no use for free files.
@@ -58,7 +60,9 @@ func (s *sharing) chooses(spare wal.Spare) bool {
 	defer s.mu.Unlock()
 	s.values, s.logged = s.values/4*3+s.applied.Swap(0), s.logged/4*3+spare.Logged
 	s.lastSpare = time.Now()
-	if !s.pays() || s.freed <= 0 && !spare.Flood || s.blobs.Count() >= min(footprint.OpenFiles().Blobs, mostSharedFiles) {
+	// A flood's segments cost no zeros, so they need no freed files.
+	flood := spare.Flood && float64(s.values) > leastGrowingShare*float64(s.logged)
+	if !s.pays() || s.freed <= 0 && !flood || s.blobs.Count() >= min(footprint.OpenFiles().Blobs, mostSharedFiles) {
 		return false
 	}
 	s.freed = max(s.freed-int64(spare.Size), 0)

@@ -24,6 +24,7 @@ import (
 	"github.com/tallow-arcade/picket/internal/store/blob"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 	"github.com/tallow-arcade/picket/internal/store/feed"
+	"github.com/tallow-arcade/picket/internal/store/wal"
 )
 
 // urgeSharing makes the store believe that to share its next segments pays.
@@ -476,5 +477,19 @@ func TestDamageToASharedFileIsMended(t *testing.T) {
 				after.expectWhole(1, s.log)
 			})
 		}
+	}
+}
+
+// What is no value in a shared segment stays as garbage, since nothing of a load is overwritten.
+func TestAFloodOfNewDataIsSharedOnlyIfItLeavesLittleGarbage(t *testing.T) {
+	t.Parallel()
+	for percent, want := range map[int64]bool{50: false, 86: false, 98: true} {
+		s := newSaver(t, saverOptions(newNamesFS(), 8), nil)
+		choices := &sharing{Store: s.Store}
+		choices.applied.Store(percent * saverSegment / 100)
+		if got := choices.chooses(wal.Spare{Size: saverSegment, Logged: saverSegment, Flood: true}); got != want {
+			t.Errorf("with %d%% of values, shared: %v", percent, got)
+		}
+		must(t, s.Close())
 	}
 }
