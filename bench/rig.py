@@ -17,7 +17,7 @@ from pathlib import Path
 PICKET = Path(__file__).resolve().parent.parent / "bin" / "picket"
 LAB = PICKET.with_name("picket-lab")
 PEAK = 625_000
-LEAST_FREE_DISK = 2e9
+LEAST_FREE_DISK = float(os.environ.get("LEAVE_GB") or 2) * 1e9
 
 # Sample is the nodes at one moment: the bytes that they have moved so far, the device's reads, and the largest one's resident memory.
 # It also has the managers' CPU time, which `picket bench` cannot ask of every older build.

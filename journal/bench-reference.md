@@ -21,6 +21,7 @@ Run it with no name to see its settings. At full size it needs about 32 cores, 4
 |---|---|---|
 | `many-players` | The peak, with `--players 2000000 --save-bytes 256 --hot-shift 10s` | 8 GiB |
 | `real-saves` | The peak, with `--players 100000 --hot-shift 10s` | 512 MiB |
+| `every-minute` | `real-saves` for [thirty minutes](thirty-minutes.md). It prints each minute's latencies, CPU, memory, disk and stolen time, and profiles of the first and last third | The default |
 | `real-saves-disk` | The same, while the nodes' files are dropped from the page cache ten times a second (`posix_fadvise`, which does not drop mapped pages). It prints the device's reads for each save read | 512 MiB |
 | `starved` | `many-players` with too little memory | 512 MiB |
 | `mostly-idle`, `cold-logins` | `many-players` with `--idle-percent 90`, while the nodes' files are dropped from the page cache each second. The second adds 5,000 logins a second, by any player | 1,100 MiB |

@@ -63,12 +63,19 @@ func (w *Workload) observe(ctx context.Context, rs recorders, result *Result, st
 	const longestTimeline = 10_000 // a run with no duration keeps the latest intervals
 	c := result.Config
 	meter, ownCPU := startMeter(w.store, c.Part == 0 && !c.Unmetered), processCPU()
+	minute, minuteBegan := newFigures(intervalDigits), start
 	for from, running := start, true; running && from < end; {
 		to := min(from+c.Interval, end)
 		if running = w.sleepUntil(ctx, to); !running {
 			to = w.now()
 		}
-		interval := rs.cut(from, to)
+		step := rs.cut()
+		minute.merge(step)
+		if to-minuteBegan >= time.Minute && c.Parts <= 1 && c.Duration > 0 {
+			result.Minutes = append(result.Minutes, rs.interval(minute, minuteBegan, to))
+			minute, minuteBegan = newFigures(intervalDigits), to
+		}
+		interval := rs.interval(step, from, to)
 		result.Timeline = append(result.Timeline[max(0, len(result.Timeline)+1-longestTimeline):], interval)
 		result.Operations += interval.Reads.Count - interval.Reads.Failed + interval.Writes.Count - interval.Writes.Failed
 		result.Seconds = (to - start).Seconds()

@@ -149,7 +149,7 @@ func slowest(requests []Request) []Request {
 type recorders []*recorder
 
 // cut ends a step of the timeline.
-func (rs recorders) cut(from, to time.Duration) Interval {
+func (rs recorders) cut() figures {
 	sum := newFigures(intervalDigits)
 	for _, r := range rs {
 		taken := newFigures(intervalDigits)
@@ -158,6 +158,10 @@ func (rs recorders) cut(from, to time.Duration) Interval {
 		r.mu.Unlock()
 		sum.merge(taken)
 	}
+	return sum
+}
+
+func (rs recorders) interval(sum figures, from, to time.Duration) Interval {
 	return Interval{
 		AtSeconds: (from - rs[0].start).Seconds(),
 		Seconds:   (to - from).Seconds(),

@@ -44,6 +44,8 @@ type Result struct {
 	Chains     []Chain    `json:"chains,omitempty"`
 	Slowest    []Request  `json:"slowest"`
 	Timeline   []Interval `json:"timeline"`
+	// Minutes is the timeline in whole minutes, for a run that has a duration and a single part.
+	Minutes []Interval `json:"minutes,omitempty"`
 
 	Job       *JobResult `json:"job,omitempty"`
 	Server    Server     `json:"server"`
