@@ -69,6 +69,8 @@ What failed:
 - `TestABackupOfFormat8PaysNoTransferTwiceAfterASplit` waited for status to be well while it had a blind spot. It now expects that problem, and then its end.
 - A period's lists of files were all held in memory: 26 MiB for 115,200 files, or by extension 2 GB for a week of 400 chains. Each cut is now read again
   in its turn, which leaves 0.3 MiB. In an archive of an earlier release, the search for erasures still holds such a list.
+  A second reader found that each cut still kept a copy of the layout: by reckoning 6 bytes for each chain, or 48 MB for a week of 400. Equal ones are now shared (`TestAPeriodKeepsALayoutOnlyWhenItChanges`).
+  By reading, the 64 MiB that are loaded at once count bytes before compression, so values that compress well cannot pass that bound.
 - An erasure in a damaged file or cut *after* the period was not found, so that player showed. The command [now refuses](bugs/feed_shows_erased_behind_damage.md).
 
 Not tried: TLS and tenants, S3, a feed above 1 GiB on a real disk, a restored chain, and the audit.

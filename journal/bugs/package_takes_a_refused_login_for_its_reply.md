@@ -8,3 +8,5 @@
   A change of password does both: it ends the connections, and refuses the next.
 - **Mend.** An error is a copy's reply only if ioredis names this command in it.
 - **Test.** `TestPackagesJudgeEachReply`, with "lock out".
+- **A second reader** ran 400 seeded TXNs against three mock nodes, under ioredis 5.8.2. Those hung up, fell silent, refused later logins, or answered with six errors, and the client's options for pipelining, queueing,
+  redirects and `reconnectOnError` varied. All 285 with an unanswered copy ended in `InDoubt`. With the mend taken out, 36 did not.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -181,7 +182,11 @@ func (c *coverage) include(cut Cut) error {
 			c.bytes += file.Bytes
 		}
 	}
-	c.steps = append(c.steps, step{s.cuts + 1, cut.At, s.layout(), s.CutAt})
+	before := s.layout()
+	if n := len(c.steps); n > 0 && slices.Equal(before, c.steps[n-1].before) { // Each cut brings a new copy.
+		before = c.steps[n-1].before
+	}
+	c.steps = append(c.steps, step{s.cuts + 1, cut.At, before, s.CutAt})
 	return nil
 }
 
