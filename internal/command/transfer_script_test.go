@@ -106,7 +106,7 @@ func TestAScriptsErrorKeepsNoData(t *testing.T) {
 		"return(string[" + name + "]())":                                      "-ERR ",
 		"redis.call(" + name + ")":                                            "-ERR Unknown Redis command called from script",
 		"redis.call('EXPIRE',KEYS[1],5," + name + ")":                         "-ERR Unsupported option ... script: ",
-		"redis.call('EXPIRE',KEYS[1],5,'\\n'.." + name + ")":                  "-ERR ... script: ",
+		"redis.call('EXPIRE',KEYS[1],5,'\\n'.." + name + ")":                  "-ERR Unsupported option ",
 		"redis.call('HGET',KEYS[1],'field')":                                  "-WRONGTYPE Operation against a key holding the wrong kind of value script: ",
 		"return{err=redis.pcall('INCR',KEYS[1]).err.." + name + "}":           "-ERR value is not an integer or out of range... (TXN step 1)",
 	} {

@@ -3,6 +3,7 @@ package script
 import (
 	"bytes"
 	"regexp"
+	"slices"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -68,7 +69,7 @@ func (m *machine) noteRefusal(reply []byte) {
 	text := bytes.TrimSuffix(reply[1:], []byte("\r\n"))
 	m.refusal = ""
 	for word := range bytes.SplitAfterSeq(text, []byte(" ")) {
-		m.step(len(m.words))
+		m.step(2 * len(m.words))
 		if m.refusal != "" && m.mayQuote(word) {
 			return
 		}
@@ -76,15 +77,17 @@ func (m *machine) noteRefusal(reply []byte) {
 	}
 }
 
+// mayQuote allows for errors that clip an argument, put it in quotes, or have spaces for its line breaks.
 func (m *machine) mayQuote(word []byte) bool {
-	for _, argument := range m.words {
-		start := argument[:min(len(argument), 8)] // An error may clip it, and has spaces for its line breaks.
-		if end := bytes.IndexAny(start, " \r\n"); end >= 0 {
-			start = start[:end]
+	const blanks, clippedAt, compared = " \r\n", 128, 8
+	start := func(text []byte) []byte {
+		text = bytes.TrimLeft(text[:min(len(text), clippedAt)], blanks+"'")
+		text = text[:min(len(text), compared)]
+		if end := bytes.IndexAny(text, blanks+"'"); end >= 0 {
+			return text[:end]
 		}
-		if len(argument) > 0 && (bytes.HasPrefix(word, start) || bytes.HasPrefix(bytes.TrimPrefix(word, []byte("'")), start)) {
-			return true
-		}
+		return text
 	}
-	return false
+	word = start(word)
+	return len(word) > 0 && slices.ContainsFunc(m.words, func(argument []byte) bool { return bytes.Equal(start(argument), word) })
 }
