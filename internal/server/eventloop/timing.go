@@ -45,7 +45,9 @@ func (l *Loop) NoteWrites(entries int) (inRounds bool) {
 	defer l.mu.Unlock()
 	before := l.pace.InRounds()
 	l.setTimeOfDay()
-	inRounds = l.pace.NoteWrites(l.dayAtEpoch+time.Since(l.epoch), entries)
+	now := l.dayAtEpoch + time.Since(l.epoch)
+	l.pace.NoteSync(now)
+	inRounds = l.pace.NoteWrites(now, entries)
 	if inRounds && !before {
 		l.interrupt() // The leader may be waiting with no time limit.
 	}

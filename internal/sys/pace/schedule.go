@@ -22,8 +22,8 @@ const (
 //	                        | sync ..........
 //
 // In the exchange the replicas hear of the last sync, and make its keys dirty. Their marks and the round's new entries
-// leave in one packet for each peer, and the tails' commits come back. A third into the round all members have those
-// entries, and the next sync begins. Beats are counted on the time of day, so all nodes' exchanges fall together, and a
+// leave in one packet for each peer, and the tails' commits come back. The next sync begins a third into the round, or as
+// much later as the disk allows. Beats are counted on the time of day, so all nodes' exchanges fall together, and a
 // key is dirty for one round trip to its tail. Clocks that disagree cost only speed.
 //
 // A quiet node does everything at once. So does one whose clients would be slowed: see cadence and Governor.
@@ -33,6 +33,7 @@ type Schedule struct {
 	round, beat time.Duration
 	reads       cadence
 	writes      Governor
+	lead        lead
 	sharedAt    time.Duration // when a sync last had several entries
 	load        float64       // in cores
 	skips       bool          // every other beat
@@ -59,6 +60,7 @@ func NewSchedule(round time.Duration) Schedule {
 		beats := max((round+LongestBeat-1)/LongestBeat, 2)
 		s.beat = max(round/beats, time.Microsecond)
 		s.round = beats * s.beat
+		s.lead.needs = s.round
 	}
 	return s
 }
@@ -86,6 +88,9 @@ func (s *Schedule) NoteWrites(now time.Duration, count int) (inRounds bool) {
 	return s.inRounds
 }
 
+// NoteSync says that a sync has ended.
+func (s *Schedule) NoteSync(now time.Duration) { s.lead.end(now, s.round) }
+
 // OnBeat reports whether the clients that may wait are to be read only on the beat.
 func (s *Schedule) OnBeat() bool { return s.reads.on }
 
@@ -112,8 +117,8 @@ func (s *Schedule) Beat(now time.Duration) (beat, sync bool) {
 // advanceRound reports whether the log's sync begins with this beat.
 func (s *Schedule) advanceRound(now time.Duration) (sync bool) {
 	round := now - now%s.round
-	if s.stage == exchanged && (round != s.thisRound || now-round >= s.round/3) {
-		s.stage, sync = synced, true
+	if s.stage == exchanged && (round != s.thisRound || now-round >= s.syncAt()) {
+		s.stage, s.lead.beganAt, sync = synced, now, true
 		s.inRounds = s.writes.Observe(now, 0)
 	}
 	if s.inRounds && round != s.thisRound {
@@ -129,7 +134,10 @@ func (s *Schedule) maySkip(beat time.Duration) bool {
 }
 
 // syncAt is how far into a round its sync begins.
-func (s *Schedule) syncAt() time.Duration { return (s.round/3 + s.beat - 1) / s.beat * s.beat }
+func (s *Schedule) syncAt() time.Duration {
+	earliest, latest := s.round/3+s.beat-1, s.round-max(s.lead.needs, 2*s.beat)
+	return max(earliest, latest) / s.beat * s.beat
+}
 
 func (s *Schedule) follow(now time.Duration) {
 	s.reads.advance(now)
