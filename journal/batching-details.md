@@ -11,7 +11,7 @@ From format 9 on, the messages for one peer share a frame (`peer/packed.go`). Th
 that a whole group will need (`node/ahead.go`, [write-path.md](write-path.md)).
 
 A round begins with an *exchange*. The replicas hear of the last sync, and make its keys dirty. Their marks and the new entries leave in one packet
-for each peer, and the tails' commits come straight back. So a key is dirty for one round trip. The next sync begins a third into the round, or [later on a quick disk](schedule.md#a-later-sync), when
+for each peer, and the tails' commits come straight back. So a key is dirty for one round trip. The next sync begins a third into the round, or [later if the peers are far](schedule.md#a-later-sync), when
 all members have those entries. Until then, new entries leave once a beat (`peer.Pace`). The replicas of a line hear of a sync at once, and so do all if it has missed its exchange.
 
 A shared connection that brings only writes is read once in a round, just before the exchange, so that its writes run together.

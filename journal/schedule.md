@@ -129,6 +129,22 @@ These runs had 300,000 players at 200,000 a second, in turn on a virtual machine
 The two good runs had the quieter host, so they overstate the gain. They do show that the reads' limit holds. The writes' p99 followed the disk's stalls.
 Each build's run that waited longest for the host changed views, over 200 times. Every ledger was correct.
 
+## A later sync
+
+On [21 machines](twenty-one-machines.md#what-stands-in-the-way) a write took 18 ms where 6.3 would do. An entry had at most 1.9 ms to reach four members, and if it missed the sync at any it waited a whole round.
+
+**Decision: the sync begins a round trip later, as far as 19 syncs in 20 then still end before the exchange.** A node takes the hop to be the median time from its exchange to the next marks that come. The links stay open until the sync.
+
+| Measured: 50,000 operations a second, a round trip of 2.2 ms through a relay, four shared cores, data in memory. Three pairs in turn for each | Median write, ms | Write p99 | Read p99 | Thousands per CPU second |
+|---|---|---|---|---|
+| A third into the round | 13.6, 14.7, 14.4 | 22, 24, 24 | 6.0, 8.2, 7.1 | 32.4, 31.2, 31.2 |
+| As late as the disk allows (b2ad241b) | 11.1, 11.3, 9.9 | 21, 21, 19 | 7.0, 6.5, 5.0 | 31.2, 31.0, 34.1 |
+| A third into the round | 14.2, 14.1, 14.4 | 23, 24, 24 | 6.8, 7.5, 7.3 | 31.1, 30.7, 30.8 |
+| **Later by the round trip** | 10.6, 10.7, 10.5 | 21, 20, 22 | 7.3, 6.3, 6.3 | 30.6, 30.8, 31.1 |
+
+With no delay, the latest sync gained 0.2 to 0.5 ms at the same CPU. But there `TestABusyNodeTellsOfEachSyncOnTheNextRound` showed that it sends up to half as many packets again for connections that mix reads and writes, so it lost.
+**Not measured:** separate machines, or a real disk. One whose syncs often take over 2.5 ms gains nothing, and neither does a node with too few writes for rounds.
+
 ## System calls that carry nothing (measured)
 
 This is one node of five, at 150,000 operations a second in all, on four shared cores with its data in memory, before beats were skipped. It switched threads 18 times a round.

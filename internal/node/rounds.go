@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallow-arcade/picket/internal/net/peer"
@@ -22,6 +23,8 @@ type rounds struct {
 	loop     *eventloop.Loop
 	tell     func([]upcoming)
 	maySync  wait.Signal
+	// exchangedAt is when the last exchange ended, or 0 once marks have come since.
+	exchangedAt atomic.Int64
 
 	mu      sync.Mutex
 	untold  []upcoming
@@ -98,6 +101,14 @@ func (r *rounds) exchange(then peer.Pace) {
 	r.missed = true
 	r.tellUntold()
 	r.links.paceLinks(then)
+	r.exchangedAt.Store(int64(now()))
+}
+
+// noteMarks times the way from the peers, whose exchanges fall together with this node's.
+func (r *rounds) noteMarks(arrived chain.Time) {
+	if at := r.exchangedAt.Load(); at != 0 && r.exchangedAt.CompareAndSwap(at, 0) {
+		r.loop.NoteHop(arrived - chain.Time(at))
+	}
 }
 
 func (r *rounds) beginSync(inRounds bool) {

@@ -14,6 +14,9 @@ func (n *node) deliverSignals(now chain.Time, from string, signals []chain.Signa
 	group, taken := make([]upcoming, 0, peer.GroupSize), make([]*chain.Signal, 0, peer.GroupSize)
 	for i := range signals {
 		s := &signals[i]
+		if s.Kind == chain.Mark {
+			n.rounds.noteMarks(now)
+		}
 		if r := c.replica(s.Chain); r != nil && (n.Deaf == nil || !n.Deaf(from, s.Chain)) {
 			group, taken = append(group, upcoming{replica: r, prospect: s.Prospect(), logs: s.Kind == chain.Append, signal: s.Kind}), append(taken, s)
 		}

@@ -54,6 +54,13 @@ func (l *Loop) NoteWrites(entries int) (inRounds bool) {
 	return inRounds
 }
 
+// NoteHop is pace.Schedule.NoteHop.
+func (l *Loop) NoteHop(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pace.NoteHop(took)
+}
+
 // setTimeOfDay follows any step of the system's clock.
 func (l *Loop) setTimeOfDay() {
 	now := time.Now()

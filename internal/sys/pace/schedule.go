@@ -22,8 +22,8 @@ const (
 //	                        | sync ..........
 //
 // In the exchange the replicas hear of the last sync, and make its keys dirty. Their marks and the round's new entries
-// leave in one packet for each peer, and the tails' commits come back. The next sync begins a third into the round, or as
-// much later as the disk allows. Beats are counted on the time of day, so all nodes' exchanges fall together, and a
+// leave in one packet for each peer, and the tails' commits come back. A third into the round all members have those
+// entries, and the next sync begins. Beats are counted on the time of day, so all nodes' exchanges fall together, and a
 // key is dirty for one round trip to its tail. Clocks that disagree cost only speed.
 //
 // A quiet node does everything at once. So does one whose clients would be slowed: see cadence and Governor.
@@ -33,10 +33,13 @@ type Schedule struct {
 	round, beat time.Duration
 	reads       cadence
 	writes      Governor
-	lead        lead
 	sharedAt    time.Duration // when a sync last had several entries
 	load        float64       // in cores
 	skips       bool          // every other beat
+
+	// One sync in twenty may end after the exchange, which costs each peer a packet and its keys some time dirty.
+	hop, syncTakes estimate
+	syncBegan      time.Duration // 0 once it has ended
 
 	inRounds  bool
 	stage     stage
@@ -60,8 +63,8 @@ func NewSchedule(round time.Duration) Schedule {
 		beats := max((round+LongestBeat-1)/LongestBeat, 2)
 		s.beat = max(round/beats, time.Microsecond)
 		s.round = beats * s.beat
-		s.lead.needs = s.round
 	}
+	s.hop, s.syncTakes = estimate{0, 2}, estimate{s.round, 20}
 	return s
 }
 
@@ -89,7 +92,20 @@ func (s *Schedule) NoteWrites(now time.Duration, count int) (inRounds bool) {
 }
 
 // NoteSync says that a sync has ended.
-func (s *Schedule) NoteSync(now time.Duration) { s.lead.end(now, s.round) }
+func (s *Schedule) NoteSync(now time.Duration) {
+	if s.syncBegan != 0 {
+		s.syncTakes.note(now-s.syncBegan, s.round)
+		s.syncBegan = 0
+	}
+}
+
+// NoteHop says how long after this node's exchange the next marks came. If that was long, the peers' came before it.
+func (s *Schedule) NoteHop(took time.Duration) {
+	if took > s.round/2 {
+		took = 0
+	}
+	s.hop.note(took, s.round)
+}
 
 // OnBeat reports whether the clients that may wait are to be read only on the beat.
 func (s *Schedule) OnBeat() bool { return s.reads.on }
@@ -118,7 +134,7 @@ func (s *Schedule) Beat(now time.Duration) (beat, sync bool) {
 func (s *Schedule) advanceRound(now time.Duration) (sync bool) {
 	round := now - now%s.round
 	if s.stage == exchanged && (round != s.thisRound || now-round >= s.syncAt()) {
-		s.stage, s.lead.beganAt, sync = synced, now, true
+		s.stage, s.syncBegan, sync = synced, now, true
 		s.inRounds = s.writes.Observe(now, 0)
 	}
 	if s.inRounds && round != s.thisRound {
@@ -133,10 +149,12 @@ func (s *Schedule) maySkip(beat time.Duration) bool {
 	return s.skips && s.reads.on && beat/s.beat%2 == 1 && !ofRound
 }
 
-// syncAt is how far into a round its sync begins.
+// syncAt is how far into a round its sync begins. An entry that misses the sync at any member waits a whole round.
+// So it begins a round trip later, as far as it then still ends before the exchange.
 func (s *Schedule) syncAt() time.Duration {
-	earliest, latest := s.round/3+s.beat-1, s.round-max(s.lead.needs, 2*s.beat)
-	return max(earliest, latest) / s.beat * s.beat
+	earliest := (s.round/3 + s.beat - 1) / s.beat * s.beat
+	later := min(earliest+2*s.hop.value, s.round-max(s.syncTakes.value, 2*s.beat))
+	return max(earliest, later/s.beat*s.beat)
 }
 
 func (s *Schedule) follow(now time.Duration) {
