@@ -67,6 +67,10 @@ func longestString(code *lua.FunctionProto, text string) (length int) {
 // noteRefusal takes the error reply to m.words, and keeps it up to the first word that may quote one of them.
 func (m *machine) noteRefusal(reply []byte) {
 	text := bytes.TrimSuffix(reply[1:], []byte("\r\n"))
+	if bytes.HasPrefix(text, []byte("ERR ACL failure in script: ")) { // It names only the user and its rights.
+		m.refusal = string(text)
+		return
+	}
 	m.refusal = ""
 	for word := range bytes.SplitAfterSeq(text, []byte(" ")) {
 		m.step(2 * len(m.words))
