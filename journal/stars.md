@@ -146,6 +146,8 @@ The load is the one above, at 100 Mbit/s, on four shared cores. Each row adds to
 - **A star still carries under a third of a line's large writes** on one chain, since 49 are what the head's link can send four times. A small write at the same head waits for its turn: 1.5 s beside three flooded chains.
 - **With all 24 chains of six nodes flooded** by 48 clients, 4 writes of 303 still failed. With eba6c2f8 and `e1856781`, over three quarters failed, and at most 70 succeeded (one run each, side by side).
   A chain's turn at one link adds its entry to three others, however full those are, which is the likely cause (reasoned).
+- **It does not help a bulk load with one very slow member.** Eight nodes loaded real saves, with one's link capped both ways (one run each). At 100 Mbit/s no build failed a write, and all took 21 to 23 s.
+  At 25 Mbit/s there were 354 errors for `e1856781`, 285 for eba6c2f8 and 357 with turns. What seven heads may each keep in a link is then 2 s of that member's time (reasoned). With no cap, the load took 8.2 s before and 8.6 after.
 - **Not built:** charging the clients' window four times. It lets a write of each client pass after 100 ms without a turn, and the node that forwards a write knows nothing of the head's links.
 
 ## Net lines

@@ -106,6 +106,15 @@ Four shared cores could show neither the gain nor a loss: a closed loop of write
 **One lock, clock reading and look at the duties for a batch was not built.** A round brings a head 25 writes on 80 chains, so hardly two share a lock or duties. The clock's system call is about half a percent of a node.
 The profile of the rest is flat: of the nodes' CPU, parsing is 2.9%, the lane 2.7, running 4.6, the duties 1.3, and the reply 1.3.
 
+## A third look, which changed nothing
+
+Both profiles are of all nodes, for 5 s on four shared cores with the data in memory (measured).
+
+- **Two reads to a write, at 30,000 a second.** System calls were 26%, applying 8.7, running at the head 7.7 and sending to peers 6.7. Outside the kernel, only copying (4.3%) and prefetching (3.1%) had over 1.1% to themselves.
+  No caller had 0.6% of the CPU in copies, prefetches or allocations. The largest allocation, each member's copy of an entry, was 0.5%. So no removal could have been told from noise.
+- **1,400 operations a second on each of twelve nodes with two threads** took 104 µs each. Go's scheduler was 21% and its monitor thread 10%. Replication's events were 9%, and its packets 9%.
+  The loop parks in Go's poller when it has no two cores to spare. [Sparing the watchdog](peak.md#what-failed) and [the monitor](cpu.md) have both been tried.
+
 ## What a second reader found
 
 - **[Scripts wrote to wrong keys](bugs/scripts_took_the_last_scripts_tag.md),** since the remembered tag pointed into a buffer that is used again. That is mended.
