@@ -37,3 +37,5 @@ func (n *node) Aim(spare backend.Glance, id view.ChainID, key []byte) backend.Gl
 }
 
 func (r *replica) IsNewcomer(keys [][]byte) bool { return r.disk.IsNewcomer(keys) }
+
+func (r *replica) FetchAtOnce(keys [][]byte) bool { return r.disk.FetchAtOnce(keys) }

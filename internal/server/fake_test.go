@@ -217,6 +217,7 @@ type fakeChain struct {
 	headLostAt  atomic.Pointer[time.Time]
 	warmMates   sync.Map    // by node
 	newcomers   atomic.Bool // all keys are those of players who are new to every member
+	inPageCache atomic.Bool // A fetch at once then brings all keys into memory.
 	slowDisks   sync.Map    // by node, what each read takes in place of diskDelay
 
 	stateMu   sync.RWMutex
@@ -422,6 +423,10 @@ func (r *fakeReplica) State(keys ...[]byte) kv.Reading {
 
 func (r *fakeReplica) Expect([][]byte) {}
 
+func (r *fakeReplica) FetchAtOnce([][]byte) bool {
+	return r.inPageCache.Load() && r.diskDelay.Swap(0) > 0
+}
+
 func (r *fakeReplica) IsNewcomer([][]byte) bool { return r.newcomers.Load() }
 
 func (r *fakeReplica) Holds(keys [][]byte) bool {
@@ -462,6 +467,10 @@ func (n *fakeNode) Aim(spare backend.Glance, _ view.ChainID, key []byte) backend
 }
 
 func (g *fakeGlance) Fetch(bool) {}
+
+func (g *fakeGlance) IsCold() bool { return g.replica != nil && g.replica.diskDelay.Load() > 0 }
+
+func (g *fakeGlance) CloseFromDisk() bool { return g.Close() }
 
 func (g *fakeGlance) FetchField([]byte) {}
 

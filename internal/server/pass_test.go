@@ -38,6 +38,24 @@ func TestOnlyTheHeadFetchesANewcomer(t *testing.T) {
 	})
 }
 
+func TestOnlyTheHeadFetchesANewcomerFromThePageCacheAndNeedsNoDiskReader(t *testing.T) {
+	for node, wantPassed := range map[string]bool{"a": false, "c": true} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			reads, replies := newcomersOfA(c)
+			for _, chain := range c.chains {
+				chain.inPageCache.Store(true)
+			}
+			client, began := c.connect(node), time.Now()
+			if client.send(reads[0]).want(replies[0]); time.Since(began) >= diskDelay {
+				t.Errorf("asking %s took %v", node, time.Since(began))
+			}
+			if got, passed := c.fetches(), c.nodes[node].server.Stats().Forwarded > 0; got != [3]uint64{1, 0, 0} || passed != wantPassed {
+				t.Errorf("asking %s: the members' disks served %v reads, and it was passed on: %v", node, got, passed)
+			}
+		})
+	}
+}
+
 func TestAClientThatPicksItsMemberIsServedThere(t *testing.T) {
 	for _, greeting := range [][2]string{{"PICKET CLUSTER", "$0..."}, {"PICKET DIRECT", "+OK"}} {
 		simulate(t, func(t *testing.T, c *cluster) {

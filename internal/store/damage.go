@@ -132,9 +132,7 @@ func (s *Store) noteDamage(part Part) func(error) {
 
 // readValue is blob.Store.Read for the value of a field. It returns only ErrDamaged, and has that value mended.
 func (c *Chain) readValue(dst, key, field []byte, ref blob.Ref) error {
-	began := c.store.waits.Begin()
-	err := c.store.blobs.Read(dst, ref)
-	c.store.waits.End(began)
+	err := c.store.readBlob(dst, ref)
 	if !errors.Is(err, ErrDamaged) {
 		c.store.check(err)
 		return nil

@@ -21,10 +21,11 @@ type Glance struct {
 
 	item cache.Item
 	// indexed is made after many lookups in long parts, which a stream has.
-	indexed record.Indexed
-	walks   int
-	missed  bool
-	spare   []byte
+	indexed  record.Indexed
+	walks    int
+	missed   bool
+	uncached bool // as of the last Open
+	spare    []byte
 
 	// These are for a value in a blob, which Close copies once it has let go of the cache.
 	ref    blob.Ref
@@ -60,6 +61,7 @@ func (g *Glance) FetchField(field []byte) { g.probe.FetchNear(field) }
 // Open reports whether the cache has the whole key. If so, Close must follow soon, since writes wait for it.
 func (g *Glance) Open() bool {
 	if g.chain.id != g.probe.Chain() {
+		g.uncached = false
 		return false
 	}
 	complete := g.chain.complete.Load()
@@ -68,6 +70,7 @@ func (g *Glance) Open() bool {
 	if result == cache.Absent && complete {
 		g.item, result = cache.EmptyItem, cache.Found
 	}
+	g.uncached = result != cache.Found
 	// An entry's keys change one by one. A reader who saw this one changed could find next that another has not.
 	if result != cache.Found || !g.item.IsRecord() || g.chain.midEntry.Load() {
 		g.probe.Done()
@@ -77,8 +80,16 @@ func (g *Glance) Open() bool {
 	return true
 }
 
+// IsCold follows an Open that failed, and reports whether the key may exist though the cache has nothing of it.
+func (g *Glance) IsCold() bool { return g.uncached && !g.chain.isAbsent(&g.spare, g.key) }
+
 // Close reports whether the glance had all that it was asked for. If not, what it showed is wrong.
-func (g *Glance) Close() (sufficed bool) {
+func (g *Glance) Close() (sufficed bool) { return g.close(false) }
+
+// CloseFromDisk is Close for a caller that may wait for a value in a blob. It only misses one that is damaged, and notes nothing.
+func (g *Glance) CloseFromDisk() (sufficed bool) { return g.close(true) }
+
+func (g *Glance) close(mayWait bool) (sufficed bool) {
 	if g.copyTo == nil {
 		g.probe.Done()
 		return !g.missed
@@ -90,7 +101,12 @@ func (g *Glance) Close() (sufficed bool) {
 	g.spare = append(g.spare, to[:g.skip]...)
 	g.probe.Done()
 	saved := g.spare[len(g.spare)-len(g.ref)-g.skip:]
-	read := blobs.TryRead(to, saved[:len(g.ref)])
+	var read bool
+	if mayWait {
+		read = g.chain.store.readBlob(to, saved[:len(g.ref)]) == nil
+	} else {
+		read = blobs.TryRead(to, saved[:len(g.ref)])
+	}
 	copy(to, saved[len(g.ref):])
 	g.copyTo = nil
 	return read && !g.missed

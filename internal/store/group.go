@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"hash/maphash"
+	"slices"
+	"sync"
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/record"
@@ -233,4 +235,44 @@ func (r *Reading) fetchGroup(s *source) bool {
 		c.fillGroup(&r.fetched)
 	}
 	return r.fetched.whole
+}
+
+var fetches = sync.Pool{New: func() any { return new(fetched) }}
+
+// FetchAtOnce caches the group of the first key that the cache lacks, if the page cache has its blocks and the
+// directory leads to them. It reports whether it did. It is for a caller that must not wait for the disk.
+func (c *Chain) FetchAtOnce(keys [][]byte) bool {
+	f := fetches.Get().(*fetched)
+	defer fetches.Put(f)
+	spare := (*[]byte)(&f.records)
+	at := slices.IndexFunc(keys, func(key []byte) bool {
+		*spare = (*spare)[:0]
+		_, result := c.cached(spare, key)
+		return result != cache.Found
+	})
+	if at < 0 || !hasGroup(keys[at]) {
+		return false
+	}
+	g := kv.GroupOf(keys[at])
+	if known, found := c.roster(spare, g); found && known == fullRoster {
+		return false
+	}
+	c.mu.Lock()
+	epoch := c.epoch
+	c.mu.Unlock()
+	f.read(g, func(g kv.Group, yield func([]byte, record.Record) bool) bool {
+		return c.store.engine.GroupAtOnce(c.id, g, yield)
+	})
+	if !f.whole {
+		return false
+	}
+	defer c.maybeWriteBack() // A fill may add to the changes, and no Apply need follow.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.epoch != epoch {
+		return false
+	}
+	c.store.misses.note(c.id, keys[at])
+	c.fillGroup(f)
+	return true
 }

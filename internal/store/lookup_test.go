@@ -161,7 +161,7 @@ func TestALookupAnswersAsARequestDoesOrDeclines(t *testing.T) {
 				}
 				if isRow && g.Open() { // A batch answers it again, with no new Parse, if a read before it was not confirmed.
 					again, ok := lookup.Answer(words, &g, clock, protocol, most, []byte("+OK\r\n"))
-					if g.Close() && ok && !bytes.Equal(again, want) {
+					if g.CloseFromDisk() && ok && !bytes.Equal(again, want) {
 						t.Fatalf("%.200q gave %.200q the second time, and a request %.200q", words, again, want)
 					}
 				}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
+	"github.com/tallow-arcade/picket/internal/store/blob"
 )
 
 const (
@@ -49,6 +50,14 @@ func (n newcomers) note(now time.Duration, chain view.ChainID, g kv.Group) bool 
 func (c *Chain) IsNewcomer(keys [][]byte) bool {
 	return len(keys) > 0 && hasGroup(keys[0]) && !c.Holds(keys[:1]) &&
 		c.store.newcomers.note(time.Since(processStart), c.id, kv.GroupOf(keys[0]))
+}
+
+// readBlob starts the fetches of the values that are wanted next before it counts as waiting.
+// Those reads then find their pages, and no other reader need be woken for them.
+func (s *Store) readBlob(dst []byte, ref blob.Ref) error {
+	s.blobs.FetchWanted()
+	defer s.waits.End(s.waits.Begin())
+	return s.blobs.Read(dst, ref)
 }
 
 // WatchDiskWaits has began called whenever a read of a table or a value is about to wait for the disk.

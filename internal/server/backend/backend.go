@@ -69,6 +69,8 @@ type Replica interface {
 	Expect(keys [][]byte)
 	// Holds reports whether the keys are most likely in memory, and asks for that memory.
 	Holds(keys [][]byte) bool
+	// FetchAtOnce brings the keys' player into memory if that needs no wait for the disk, and reports whether it did.
+	FetchAtOnce(keys [][]byte) bool
 	// Attach gives its state to a glance that has been aimed at its chain, and asks for the memory that Admit will read.
 	Attach(Glance)
 	// IsNewcomer reports whether the keys are those of a player who is not in memory, and who was not asked for
@@ -122,8 +124,12 @@ type Glance interface {
 	FetchField(field []byte)
 	// Open reports whether the key is at hand. If so, Close must follow soon, since writes wait for it.
 	Open() bool
+	// IsCold follows an Open that failed, and reports whether the key may exist though the cache has nothing of it.
+	IsCold() bool
 	// Close reports whether the glance had all that it was asked for. If not, what it showed is wrong.
-	Close() (sufficed bool)
+	Close() bool
+	// CloseFromDisk is Close for a caller that may wait for a value which lies apart.
+	CloseFromDisk() bool
 }
 
 const (

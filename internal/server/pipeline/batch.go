@@ -198,8 +198,8 @@ func (p *Pipeline) AnswerReads(b *Batch, terms Terms) int {
 		return 0
 	}
 	out := p.destination()
-	start, count := out.Len(), 0
-	for ; count < len(reads) && out.Len()-start < maxUnconfirmed; count++ {
+	start, count, mostWork := out.Len(), 0, p.work+mostFetches*workPerFetch
+	for ; count < len(reads) && out.Len()-start < maxUnconfirmed && p.work < mostWork; count++ {
 		b.fetchFor(b.next + count)
 		r := &reads[count]
 		reply, ok := p.answer(b, r, &terms, p.number+uint64(count), out.AvailableBuffer())
@@ -257,7 +257,7 @@ func (p *Pipeline) answer(b *Batch, r *request, terms *Terms, number uint64, out
 		p.turnedBack = turnedBack{number, readMemory}
 		return nil, false
 	}
-	if !r.glance.Open() {
+	if !r.glance.Open() && !(r.glance.IsCold() && p.fetchAtOnce(r.replica, r.chain, r.lookup.Keys(), number) && r.glance.Open()) {
 		return nil, false
 	}
 	out = p.label(out, number)

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/server/backend"
 	"github.com/tallow-arcade/picket/internal/sys/wait"
 )
@@ -13,6 +14,8 @@ const (
 	pieceMakers = 4
 	// scriptMakers are as many of them as one user's scripts may have. A script may keep one busy for 0.2 s.
 	scriptMakers = pieceMakers - 1
+	// A fetch in the event loop counts as workPerFetch (see limits.work), and a batch ends after mostFetches.
+	workPerFetch, mostFetches = 8, 4
 )
 
 // diskPool runs the reads that memory cannot serve, fetches the keys of writes, and makes large replies, whole or in pieces.
@@ -22,6 +25,7 @@ type diskPool struct {
 	// Reads of keys that are not in memory have readers of their own. So a crowd of idle players who return
 	// holds up neither writes, nor the large values of the players who are in memory, nor their rare misses.
 	forMisses, forOthers *readers
+	crowd                crowd
 
 	pieces      chan *call
 	movedAt     atomic.Int64 // the uptime at which a read last ended
@@ -44,7 +48,7 @@ func newDiskPool(node *backend.Node, store Store) *diskPool {
 			}
 		})
 	}
-	options := readerOptions{now: node.Uptime, work: func(c *call) { d.read(c, node) }}
+	options := readerOptions{now: node.Uptime, work: func(c *call) { d.read(c, node) }, done: func(c *call) { c.Done(nil) }}
 	var made atomic.Bool // The store is reading already.
 	if store != nil {
 		options.waiting = store.WatchDiskWaits(func() {
@@ -55,7 +59,8 @@ func newDiskPool(node *backend.Node, store Store) *diskPool {
 		})
 	}
 	d.forOthers = newReaders(options)
-	options.givesWay = true
+	d.crowd.now = node.Uptime
+	options.givesWay, options.crowd = true, &d.crowd
 	d.forMisses = newReaders(options)
 	made.Store(true)
 	d.close = sync.OnceFunc(func() {
@@ -79,7 +84,6 @@ func (d *diskPool) read(c *call, node *backend.Node) {
 	now := node.Uptime()
 	d.promptness.end(now, now-began)
 	d.movedAt.Store(int64(now))
-	c.Done(nil)
 }
 
 func (d *diskPool) mate(node string) *promptness {
@@ -108,16 +112,36 @@ func (p *Pipeline) roomForPiece(c *call) bool {
 	return false
 }
 
-// A connection misses seldom while at most one of seldomOneIn requests does, or seldomBurst in a row.
-const seldomOneIn, seldomBurst = 64, 32
-
-// missesSeldom counts a miss, and reports whether that is one of few. Such a connection serves active players,
-// and all their replies would wait behind one that queued with a crowd.
-func (p *Pipeline) missesSeldom() bool {
-	if p.missesPaidUpTo+seldomOneIn > p.number {
+// fetchAtOnce brings the keys of a read that has missed into memory, if the page cache has their blocks.
+// That spares a login the way to a disk reader and back, and a place in a lane for each of its reads.
+func (p *Pipeline) fetchAtOnce(replica backend.Replica, id view.ChainID, keys [][]byte, number uint64) bool {
+	d, ofCrowd := p.shared.disk, !p.misses.seldom(number)
+	if p.misses.triedUpTo > number || p.mayPassNewcomer(id) {
 		return false
 	}
-	p.missesPaidUpTo = max(p.missesPaidUpTo+seldomOneIn, p.number-min(p.number, seldomOneIn*seldomBurst))
+	p.misses.triedUpTo = number + 1
+	if takes, _ := d.promptness.expected(p.now); takes > slowRead {
+		return false
+	}
+	if ofCrowd && (d.crowd.here.Load() && d.forMisses.backlog(p.now) > 0 || !d.crowd.mayMiss(p.now)) { // It must not pass those that wait.
+		return false
+	}
+	p.work += workPerFetch
+	began := p.node.Uptime()
+	fetched := replica.FetchAtOnce(keys)
+	now := p.node.Uptime()
+	if now-began > slowRead { // An older Linux may wait after all. A quick try says nothing of the disk, which may have hung.
+		d.promptness.begin(began)
+		d.promptness.end(now, now-began)
+	}
+	if !fetched {
+		return false
+	}
+	p.conn.Counters.FromDisk.Add(1)
+	p.misses.note(number)
+	if ofCrowd {
+		d.crowd.noteMiss(now)
+	}
 	return true
 }
 
@@ -130,8 +154,13 @@ func (p *Pipeline) sendToDisk(c *call) {
 	switch d := p.shared.disk; {
 	case c.reading && c.read.step != readDisk:
 		d.pieces <- c
-	case c.reading && !c.replica.Holds(c.Keys()) && !p.missesSeldom():
-		d.forMisses.add(c, c == p.front, p.now)
+	case c.reading && !c.replica.Holds(c.Keys()):
+		readers := d.forMisses
+		if p.misses.seldom(p.number) {
+			readers = d.forOthers
+		}
+		p.misses.note(p.number)
+		readers.add(c, c == p.front, p.now)
 	default:
 		d.forOthers.add(c, c == p.front, p.now)
 	}

@@ -12,6 +12,7 @@ type localRead struct {
 	ticket   chain.Ticket
 	asOf     chain.Time // A dirty read must see all that had committed by then: see Pipeline.readsArrived.
 	outgrown bool       // Its last run has needed a stream.
+	apart    bool       // Its batch lacked only a value that lies apart from its key.
 }
 
 // These methods make a call a chain.Read. The replica calls Ready once a dirty read may go ahead.

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/server/forward"
 	"github.com/tallow-arcade/picket/internal/server/lane"
 )
@@ -97,9 +98,24 @@ func (p *Pipeline) passOn(c *call) bool {
 		return false
 	}
 	mate.begin(p.now)
+	p.misses.note(p.number)
 	l.pass = pass{to: node, arrived: p.arrived, mate: mate, sentAt: p.now}
 	l.Report(&c.Call, lane.Outcome{State: lane.Again})
 	return true
+}
+
+// mayPassNewcomer reports whether a read would be left to the head, if its player were new to this member.
+func (p *Pipeline) mayPassNewcomer(id view.ChainID) bool {
+	switch {
+	case p.conn.FromNode:
+		return false
+	case p.conn.PicksNodes(): // Such a client keeps a player's reads to one member by itself.
+		return false
+	case p.shared.disk.crowd.here.Load() && p.misses.seldom(p.number): // At the head it would queue with the crowd.
+		return false
+	}
+	members := p.node.View(id).Members
+	return len(members) > 0 && members[0].Node != p.node.Name
 }
 
 // mateFor returns the member that should serve a read in place of this node's disk, if any.
@@ -107,13 +123,10 @@ func (p *Pipeline) mateFor(c *call) (string, *promptness) {
 	disk := p.shared.disk
 	own, _ := disk.promptness.expected(p.now)
 	slow := own > slowRead
-	if !slow && p.conn.PicksNodes() { // Such a client keeps a player's reads to one member by itself.
+	if !slow && !(p.mayPassNewcomer(c.lane.chain) && c.replica.IsNewcomer(c.Keys())) {
 		return "", nil
 	}
 	members := p.node.View(c.lane.chain).Members
-	if !slow && (len(members) == 0 || members[0].Node == p.node.Name || !c.replica.IsNewcomer(c.Keys())) {
-		return "", nil
-	}
 	tolerated := own / 2
 	if !slow { // In a crowd the head has a queue too, and to fetch the player here as well would only add to the work.
 		tolerated = slowRead + 2*disk.forMisses.backlog(p.now)

@@ -42,7 +42,7 @@ func (p *Pipeline) admitAtOnce(replica backend.Replica, keys [][]byte, slot view
 func (p *Pipeline) answerAtOnce(c *call) (ok bool) {
 	c.replica = p.node.Replica(c.chain)
 	if p.number == p.turnedBack.number {
-		c.read.step = p.turnedBack.step
+		c.read.step, c.read.apart = p.turnedBack.step, p.turnedBack.step == readDisk
 		return false
 	}
 	if c.replica == nil || p.hasLane(c.laneKey) {
@@ -52,6 +52,9 @@ func (p *Pipeline) answerAtOnce(c *call) (ok bool) {
 		return false
 	}
 	reply := c.readMemory(c.chain, p.Buffer())
+	if c.read.step == readDisk && !c.replica.Holds(c.Keys()) && p.fetchAtOnce(c.replica, c.chain, c.Keys(), p.number) {
+		reply = c.readMemory(c.chain, p.Buffer())
+	}
 	if c.read.step != unconfirmed || !c.replica.Confirm(c.read.ticket) {
 		return false
 	}
@@ -63,6 +66,7 @@ func (p *Pipeline) answerAtOnce(c *call) (ok bool) {
 // workplace is what a read from memory runs in. Reads are quicker if they share one, which stays in the processor's cache.
 type workplace struct {
 	scratch command.Scratch
+	lookup  command.Lookup
 	glance  backend.Glance
 }
 
@@ -94,12 +98,39 @@ func (c *call) readMemory(id view.ChainID, out []byte) []byte {
 
 // readDisk is for a disk reader.
 func (c *call) readDisk() {
+	if c.read.apart && c.readApart() {
+		return
+	}
 	state := c.replica.State(c.Keys()...)
 	c.read.outgrown = false
 	c.reply = c.request.Read(state, c.replica, c.options.Protocol, c.reply[:0])
 	c.read.step = c.stepAfter(c.reply, state.Err(), false)
 	c.confirm()
 	state.Close()
+}
+
+// readApart answers a short read as its batch would have, but waits for the value, which goes from its file straight
+// into the reply. It reports whether it could. Whatever is unusual, damage too, is left to the general path.
+func (c *call) readApart() bool {
+	const permitted = ^command.Rights(0) // The request has been checked.
+	w, words := workplaces.Get().(*workplace), c.input.words
+	defer workplaces.Put(w)
+	c.read.apart = false
+	if !w.lookup.Parse(words) || !w.lookup.IsRow(words, permitted, nil) {
+		return false
+	}
+	w.glance = c.pipeline.node.Aim(w.glance, c.chain, w.lookup.Keys()[0])
+	c.replica.Attach(w.glance)
+	if !w.glance.Open() {
+		return false
+	}
+	reply, ok := w.lookup.Answer(words, w.glance, c.replica, c.options.Protocol, resp.Small, c.reply[:0])
+	if sufficed := w.glance.CloseFromDisk(); !sufficed || !ok {
+		return false
+	}
+	c.reply, c.read.step = reply, unconfirmed
+	c.confirm()
+	return true
 }
 
 func (c *call) stepAfter(reply []byte, damage error, missed bool) step {

@@ -15,6 +15,9 @@ const (
 	coresPerReader = 3
 	// A reader that has been at one job for overdueAfter is taken to be waiting, whatever for.
 	overdueAfter = 2 * time.Millisecond
+	// Each report wakes a connection, which then writes its socket. So while a reader has more of its jobs, and each
+	// takes less than quickJob, it reports maxUnreported together.
+	quickJob, maxUnreported = 100 * time.Microsecond, 16
 	// A reader that gives way does so after politeSlice of work without a break.
 	politeSlice = 200 * time.Microsecond
 	// If others then run for coreWanted, it rests for politeRest too.
@@ -42,10 +45,14 @@ type readers struct {
 type readerOptions struct {
 	now  func() time.Duration
 	work func(*call)
+	// done follows work.
+	done func(*call)
 	// waiting counts the reads that are waiting for the disk. If it is nil, nothing tells, and all readers may run.
 	waiting func() int
 	// givesWay has a backlog take little more of a core than other threads leave over.
 	givesWay bool
+	// crowd, if set, paces the jobs.
+	crowd *crowd
 }
 
 type job struct {
@@ -58,6 +65,7 @@ type reader struct {
 	began         time.Duration // its job, or never
 	overdue       bool
 	nextGivingWay time.Duration
+	unreported    []*call // of one connection
 }
 
 func newReaders(options readerOptions) *readers {
@@ -120,6 +128,10 @@ func (rs *readers) close() {
 	rs.mu.Lock()
 	rs.closed = true
 	rs.fitShare()
+	for _, r := range rs.idle { // No reader may be awake for jobs that were held back.
+		rs.running++
+		r.wake <- struct{}{}
+	}
 	for _, r := range rs.all {
 		close(r.wake)
 	}
@@ -131,24 +143,60 @@ func (rs *readers) serve(r *reader) {
 	r.nextGivingWay = rs.now() + politeSlice
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	for rs.hasJobs() && rs.computing() <= rs.share {
-		c := rs.take()
-		r.began = rs.now()
-		rs.mu.Unlock()
-		rs.work(c)
-		rs.mu.Lock()
-		if r.overdue {
-			rs.running++
-		}
-		r.began, r.overdue = never, false
-		if rs.givesWay && rs.hasJobs() && rs.now() >= r.nextGivingWay {
-			rs.giveWay(r)
+	for {
+		if rs.hasJobs() && rs.computing() <= rs.share && rs.mayStart() {
+			rs.doJob(r)
+		} else if len(r.unreported) > 0 {
+			rs.report(r)
+		} else {
+			break
 		}
 	}
 	rs.running--
 	rs.idle = append(rs.idle, r)
 	if rs.hasJobs() {
 		rs.setAlarm()
+	}
+}
+
+// doJob is called with mu held, and lets go of that meanwhile.
+func (rs *readers) doJob(r *reader) {
+	c := rs.take()
+	if r.began = rs.now(); rs.crowd != nil {
+		rs.crowd.noteMiss(r.began)
+	}
+	if len(r.unreported) > 0 && r.unreported[0].pipeline != c.pipeline {
+		rs.report(r)
+	} else if len(r.unreported) > 0 {
+		rs.setAlarm() // This job may stall.
+	}
+	rs.mu.Unlock()
+	rs.work(c)
+	rs.mu.Lock()
+	if r.overdue {
+		rs.running++
+	}
+	now := rs.now()
+	slow, givesWay := now-r.began >= quickJob, rs.givesWay && rs.hasJobs() && now >= r.nextGivingWay
+	r.began, r.overdue, r.unreported = never, false, append(r.unreported, c)
+	if slow || givesWay || len(r.unreported) == maxUnreported {
+		rs.report(r)
+	}
+	if givesWay {
+		rs.giveWay(r)
+	}
+}
+
+// report hands a reader's finished jobs back. It is called with mu held, and lets go of that meanwhile.
+func (rs *readers) report(r *reader) {
+	var finished [maxUnreported]*call
+	count := copy(finished[:], r.unreported)
+	clear(r.unreported)
+	r.unreported = r.unreported[:0]
+	rs.mu.Unlock()
+	defer rs.mu.Lock()
+	for _, c := range finished[:count] {
+		rs.done(c)
 	}
 }
 
@@ -169,6 +217,8 @@ func (rs *readers) giveWay(r *reader) {
 // The methods below are called with mu held, but for findOverdue.
 
 func (rs *readers) hasJobs() bool { return len(rs.queues[0])+len(rs.queues[1]) > 0 }
+
+func (rs *readers) mayStart() bool { return rs.crowd == nil || rs.closed || rs.crowd.mayMiss(rs.now()) }
 
 func (rs *readers) computing() int {
 	if rs.waiting == nil {
@@ -194,7 +244,7 @@ func (rs *readers) take() *call {
 
 // wakeAnother takes the reader that worked last, whose stack is still in the processor's cache.
 func (rs *readers) wakeAnother() bool {
-	if rs.closed || !rs.hasJobs() || len(rs.idle) == 0 || rs.computing() >= rs.share {
+	if rs.closed || !rs.hasJobs() || len(rs.idle) == 0 || rs.computing() >= rs.share || !rs.mayStart() {
 		return false
 	}
 	r := rs.idle[len(rs.idle)-1]
@@ -206,7 +256,7 @@ func (rs *readers) wakeAnother() bool {
 
 func (rs *readers) setAlarm() {
 	switch {
-	case rs.alarmed || rs.waiting == nil:
+	case rs.alarmed:
 		return
 	case rs.alarm == nil:
 		rs.alarm = time.AfterFunc(overdueAfter, rs.findOverdue)
@@ -217,6 +267,7 @@ func (rs *readers) setAlarm() {
 }
 
 // findOverdue keeps a job that waits for a lock, or for a disk that has just stalled, from holding up the others.
+// It also starts the jobs that the crowd's pace has held back.
 func (rs *readers) findOverdue() {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
@@ -224,6 +275,9 @@ func (rs *readers) findOverdue() {
 	rs.fitShare()
 	now := rs.now()
 	for _, r := range rs.all {
+		if len(r.unreported) > 0 {
+			rs.report(r)
+		}
 		if !r.overdue && now-r.began >= overdueAfter {
 			r.overdue = true
 			rs.running--

@@ -20,6 +20,7 @@ func mostAtOnce(t *testing.T, each time.Duration, waitsForDisk bool) (most int) 
 			now:      func() time.Duration { return time.Since(began) },
 			waiting:  func() int { return int(waiting.Load()) },
 			givesWay: true,
+			done:     func(*call) {},
 			work: func(*call) {
 				underWay.Add(1)
 				if waitsForDisk {
@@ -33,7 +34,7 @@ func mostAtOnce(t *testing.T, each time.Duration, waitsForDisk bool) (most int) 
 			}})
 		defer rs.close()
 		for i := range 200 {
-			rs.add(nil, i%3 == 0, 0)
+			rs.add(new(call), i%3 == 0, 0)
 		}
 		for done.Load() < 200 {
 			synctest.Wait()
@@ -54,4 +55,31 @@ func TestReadersComputeOnAShareOfTheCoresAndWaitSideBySide(t *testing.T) {
 			t.Errorf("%+v: %d jobs were under way at once", c, got)
 		}
 	}
+}
+
+func TestAJobThatStallsHoldsUpNoFinishedOne(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(coresPerReader))
+	synctest.Test(t, func(t *testing.T) {
+		var done atomic.Int32
+		began, queued, stalling := time.Now(), make(chan struct{}), new(call)
+		rs := newReaders(readerOptions{
+			now:     func() time.Duration { return time.Since(began) },
+			waiting: func() int { return 0 },
+			work: func(c *call) {
+				if <-queued; c == stalling {
+					time.Sleep(time.Minute)
+				}
+			},
+			done: func(*call) { done.Add(1) },
+		})
+		defer rs.close()
+		for _, c := range []*call{{}, {}, {}, stalling} {
+			rs.add(c, false, 0)
+		}
+		close(queued)
+		time.Sleep(overdueAfter + time.Microsecond)
+		if done.Load() != 3 {
+			t.Errorf("%d jobs have been reported", done.Load())
+		}
+	})
 }

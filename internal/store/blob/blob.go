@@ -138,7 +138,6 @@ func (s *Store) Read(dst []byte, ref Ref) error {
 	} else if f.written.Load() == 0 { // It may not exist yet.
 		return disk.Damaged("%v has no value at offset %d", ref.File(), ref.offset())
 	}
-	s.fetchWanted()
 	if err := s.use(f); err != nil {
 		return err
 	}

@@ -48,12 +48,12 @@ func TestTryReadLeavesTheDiskAlone(t *testing.T) {
 	for range 100 {
 		s.TryRead(got, ref)
 		s.TryRead(got, other)
-		if s.fetchWanted(); cached() > before {
+		if s.FetchWanted(); cached() > before {
 			break
 		}
 	}
 	if knows && cached() == 0 {
-		t.Error("fetchWanted has fetched nothing")
+		t.Error("FetchWanted has fetched nothing")
 	}
 	if err := s.Read(got, ref); err != nil {
 		t.Fatal(err)

@@ -8,7 +8,7 @@ import (
 )
 
 // A Read that has to start its own fetch puts its thread to sleep, which costs more than the rest of the read.
-// So values that are going to be read are listed, and the first Read starts the fetches of them all.
+// So values that are going to be read are listed, and their first reader starts the fetches of them all.
 const (
 	// maxWanted is deeper than a device's queue.
 	maxWanted = 1024
@@ -41,8 +41,8 @@ func (s *Store) want(ref Ref) {
 	}
 }
 
-// fetchWanted starts to fetch the values that TryRead has missed. It may wait for a disk that stalls.
-func (s *Store) fetchWanted() {
+// FetchWanted starts to fetch the values that TryRead has missed. It may wait for a disk that stalls.
+func (s *Store) FetchWanted() {
 	w := &s.wanted
 	w.mu.Lock()
 	values := w.values

@@ -11,3 +11,6 @@ func ForgoAccessTimes(uintptr) {}
 
 // StartFetch does nothing.
 func StartFetch(uintptr, int64, int64) {}
+
+// IsInMemory cannot tell.
+func IsInMemory(uintptr) bool { return false }

@@ -55,3 +55,9 @@ func ReadOrFetch(fd uintptr, dst []byte, offset int64) bool {
 func StartFetch(fd uintptr, offset, size int64) {
 	_ = unix.Fadvise(int(fd), offset, size, unix.FADV_WILLNEED)
 }
+
+// IsInMemory reports whether the file is on a file system that has no disk.
+func IsInMemory(fd uintptr) bool {
+	var fs unix.Statfs_t
+	return unix.Fstatfs(int(fd), &fs) == nil && fs.Type == unix.TMPFS_MAGIC
+}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/record"
+	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/store/disk"
 )
 
@@ -32,6 +33,8 @@ type directTable struct {
 	mu   sync.RWMutex
 	file vfs.File // nil once it is closed
 	fd   uintptr
+	// inMemory says that its file system has no disk. That cannot be asked for a read that does not wait.
+	inMemory bool
 }
 
 var errNotDirect = errors.New("only Pebble can read the table")
@@ -56,6 +59,7 @@ func (e *Engine) openDirect(path string, filtered bool) *directTable {
 	}
 	if t.fd = t.file.Fd(); t.fd != vfs.InvalidFd {
 		disk.ForgoAccessTimes(t.fd)
+		t.inMemory = disk.IsInMemory(t.fd)
 	}
 	return t
 }
@@ -110,14 +114,19 @@ func (t *directTable) close() {
 	t.file = nil
 }
 
-func (t *directTable) readAt(into []byte, offset uint32, waits *disk.Waits) bool {
-	t.mu.RLock()
+// readAt fails if it would have to wait, and may not.
+func (t *directTable) readAt(into []byte, offset uint32, mayWait bool, waits *disk.Waits) bool {
+	if !t.mu.TryRLock() { // It is being closed, perhaps behind a read that has stalled.
+		return false
+	}
 	defer t.mu.RUnlock()
 	if t.file == nil {
 		return false
 	}
-	if t.fd != vfs.InvalidFd && disk.ReadCached(t.fd, into, int64(offset)) {
+	if !t.inMemory && t.fd != vfs.InvalidFd && disk.ReadCached(t.fd, into, int64(offset)) {
 		return true
+	} else if !t.inMemory && !mayWait {
+		return false
 	}
 	defer waits.End(waits.Begin())
 	n, _ := t.file.ReadAt(into, int64(offset))
@@ -126,6 +135,7 @@ func (t *directTable) readAt(into []byte, offset uint32, waits *disk.Waits) bool
 
 // groupRows are the rows that the tables have of one group, with the newer rows of a key first.
 type groupRows struct {
+	mayWait bool   // for the disk
 	start   []byte // of their keys
 	rows    []groupRow
 	deleted Spans // by the tables that have been read, in no order
@@ -143,24 +153,45 @@ type groupRow struct {
 
 // directGroup reads the group into r.group by the directory, and reports whether it could.
 func (r *Reader) directGroup(g kv.Group) bool {
-	at := placeOf(r.chain, g)
-	if r.directory == nil || r.err != nil || len(r.holes) > 0 || !r.engine.directories.isCurrent(r.directory, r.chain, at) {
+	if r.group == nil {
+		r.group = &groupRows{mayWait: true}
+	}
+	return r.err == nil && len(r.holes) == 0 && r.engine.readGroup(r.group, r.directory, r.chain, g)
+}
+
+var rowsAtOnce = sync.Pool{New: func() any { return new(groupRows) }}
+
+// GroupAtOnce is Reader.Group as of now, for a caller that must not wait for the disk.
+// It yields nothing, and returns false, unless the directory leads to blocks that the page cache has.
+func (e *Engine) GroupAtOnce(chain view.ChainID, g kv.Group, yield func(key []byte, stored record.Record) bool) bool {
+	found := rowsAtOnce.Get().(*groupRows)
+	defer rowsAtOnce.Put(found)
+	cuts, holes := e.cuts.Load(), e.holes.Load()
+	if len((*holes)[chain]) > 0 || !e.readGroup(found, e.directories.present.Load(), chain, g) ||
+		e.holes.Load() != holes || e.cutSince(cuts) != nil {
 		return false
 	}
-	if r.group == nil {
-		r.group = new(groupRows)
+	e.directories.noteMiss()
+	return found.each(yield)
+}
+
+// readGroup reports whether the directory, which may be nil, has served the group.
+func (e *Engine) readGroup(found *groupRows, dir *directory, chain view.ChainID, g kv.Group) bool {
+	at := placeOf(chain, g)
+	if dir == nil || !e.directories.isCurrent(dir, chain, at) {
+		return false
 	}
-	found, hash := r.group, at.hash()
-	found.start = appendRecordKey(found.start[:0], r.chain, g[:])
+	hash := at.hash()
+	found.start = appendRecordKey(found.start[:0], chain, g[:])
 	found.rows, found.deleted, found.blocks, found.keys = found.rows[:0], found.deleted[:0], found.blocks[:0], found.keys[:0]
-	for _, t := range r.directory.tables {
+	for _, t := range dir.tables {
 		if at < t.first || at > t.last {
 			continue
 		} else if t.directTable == nil {
 			return false
 		}
 		deletions := t.deletionsAt(at)
-		if t.groups.mayHave(hash) && !found.addTable(r.engine, t.directTable, at, deletions) {
+		if t.groups.mayHave(hash) && !found.addTable(e, t.directTable, at, deletions) {
 			return false
 		}
 		for _, d := range deletions {
@@ -215,7 +246,7 @@ func (g *groupRows) readBlock(e *Engine, t *directTable, i int) bool {
 	}
 	g.blocks = slices.Grow(g.blocks, max(start+size-len(g.blocks), 2*alignment))[:start+size]
 	data, length := g.blocks[start:], size-block.TrailerLen
-	if !t.readAt(data, t.offsets[i], e.opts.Waits) || block.CompressionIndicator(data[length]) != block.NoCompressionIndicator ||
+	if !t.readAt(data, t.offsets[i], g.mayWait, e.opts.Waits) || block.CompressionIndicator(data[length]) != block.NoCompressionIndicator ||
 		block.ValidateChecksum(t.checksum, data, block.Handle{Length: uint64(length)}) != nil {
 		return false
 	}

@@ -53,6 +53,28 @@ func changeAtRandom(e *Engine, random *rand.Rand) {
 	b.Commit(disk.Checkpoint{})
 }
 
+// compareAtOnce returns how many groups GroupAtOnce serves, which must be as Pebble has them.
+func compareAtOnce(t *testing.T, e *Engine, chain view.ChainID) (served int) {
+	e.directories.mu.Lock() // No other directory is made meanwhile.
+	defer e.directories.mu.Unlock()
+	for _, table := range e.directories.open {
+		if table != nil {
+			table.inMemory = true // as it is
+		}
+	}
+	r := e.Read(chain)
+	defer r.Close()
+	atOnce := func(g kv.Group, yield func([]byte, record.Record) bool) bool { return e.GroupAtOnce(chain, g, yield) }
+	for group := range testGroups {
+		if got, want := listed(atOnce, testGroup(group)), listed(r.NextGroup, testGroup(group)); got == want {
+			served++
+		} else if got != "false" {
+			t.Fatalf("at once: got %s, want %s", got, want)
+		}
+	}
+	return served
+}
+
 // Readers and snapshots stay open across changes, so the tables have several rows of a key, and directories go stale.
 func TestTheDirectoryShowsWhatPebbleDoes(t *testing.T) {
 	for seed := range uint64(3) {
@@ -60,7 +82,7 @@ func TestTheDirectoryShowsWhatPebbleDoes(t *testing.T) {
 		e, err := Open(testOptions(t))
 		must(t, err)
 		var readers []*Reader
-		held, direct := e.Snapshot(0), 0
+		held, direct, atOnce := e.Snapshot(0), 0, 0
 		for step := range 100 {
 			changeAtRandom(e, random)
 			switch random.IntN(12) {
@@ -79,6 +101,9 @@ func TestTheDirectoryShowsWhatPebbleDoes(t *testing.T) {
 				readers[0].Close()
 				readers = readers[1:]
 			}
+			if step%5 == 0 {
+				atOnce += compareAtOnce(t, e, view.ChainID(step%2))
+			}
 			for i := range testGroups * len(readers) {
 				r, g := readers[i/testGroups], testGroup(i%testGroups)
 				if r.directGroup(g) {
@@ -89,8 +114,8 @@ func TestTheDirectoryShowsWhatPebbleDoes(t *testing.T) {
 				}
 			}
 		}
-		if direct < 500 {
-			t.Errorf("seed %d: the directory served only %d reads", seed, direct)
+		if direct < 500 || atOnce < 20 {
+			t.Errorf("seed %d: the directory served only %d reads, and %d at once", seed, direct, atOnce)
 		}
 		for _, r := range readers {
 			r.Close()
@@ -141,5 +166,8 @@ func TestTheDirectoryShowsNothingOfAHole(t *testing.T) {
 	defer r.Close()
 	if got := listed(r.Group, testGroup(0)); got != "false" {
 		t.Errorf("a hole showed %s", got)
+	}
+	if e.GroupAtOnce(1, testGroup(1), nil) {
+		t.Error("a chain with a hole was read at once")
 	}
 }
