@@ -496,7 +496,7 @@ func (g *fakeGlance) Packed(key, from []byte) (record.Packed, bool) {
 }
 
 func (g *fakeGlance) Open() bool {
-	if g.replica == nil {
+	if g.replica == nil || g.replica.inPageCache.Load() && g.IsCold() {
 		return false
 	}
 	g.Peek = g.replica.Peek()

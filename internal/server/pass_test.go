@@ -39,17 +39,19 @@ func TestOnlyTheHeadFetchesANewcomer(t *testing.T) {
 }
 
 func TestOnlyTheHeadFetchesANewcomerFromThePageCacheAndNeedsNoDiskReader(t *testing.T) {
+	const readersTake = 100 * time.Millisecond
 	for node, wantPassed := range map[string]bool{"a": false, "c": true} {
 		simulate(t, func(t *testing.T, c *cluster) {
 			reads, replies := newcomersOfA(c)
 			for _, chain := range c.chains {
 				chain.inPageCache.Store(true)
+				chain.diskDelay.Store(int64(readersTake))
 			}
-			client, began := c.connect(node), time.Now()
-			if client.send(reads[0]).want(replies[0]); time.Since(began) >= diskDelay {
+			client, began, before := c.connect(node), time.Now(), c.nodes[node].server.Stats().Forwarded
+			if client.send(reads[0]).want(replies[0]); time.Since(began) >= readersTake {
 				t.Errorf("asking %s took %v", node, time.Since(began))
 			}
-			if got, passed := c.fetches(), c.nodes[node].server.Stats().Forwarded > 0; got != [3]uint64{1, 0, 0} || passed != wantPassed {
+			if got, passed := c.fetches(), c.nodes[node].server.Stats().Forwarded > before; got != [3]uint64{1, 0, 0} || passed != wantPassed {
 				t.Errorf("asking %s: the members' disks served %v reads, and it was passed on: %v", node, got, passed)
 			}
 		})
