@@ -82,14 +82,16 @@ func (e *echoes) run() {
 			e.meet(m)
 		}
 		e.mu.Lock()
-		next, late := e.watch.Look(now()), e.watch.Lateness()
+		next := e.watch.Look(now())
+		late, isNews := e.watch.News()
 		wantsQueued := e.watch.WantsQueued(now())
 		e.mu.Unlock()
 		if late != told {
 			n.session.SetLate(late)
-			if told = late; late.Cause != "" {
-				n.Logger.Warn("this node is late beside its peers, and asks to step aside", "why", late.String())
-			}
+			told = late
+		}
+		if isNews {
+			n.Logger.Warn("this node is late beside its peers, and asks to step aside", "why", late.String())
 		}
 		n.flush()
 		if wantsQueued {

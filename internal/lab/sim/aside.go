@@ -34,6 +34,7 @@ var asideScenes = []func(*world){
 	(*world).stallOneDisk, (*world).stallAgainAndAgain, (*world).slowAllAlike, (*world).slowOneDisk, (*world).slowOneNode,
 	(*world).pauseOneNode, (*world).stallAtTheFloor, (*world).slowThreeDisks, (*world).loseMajorityWithANodeAside,
 	(*world).stallAmidFaults, (*world).stallAmidMoves, (*world).stallInRegions, (*world).stallAHeadThatIsAhead,
+	(*world).stayLate,
 }
 
 func (w *world) steppingAside() {
@@ -206,6 +207,43 @@ func (w *world) slowOneNode() {
 	w.checkStaysOut(sick, 6*time.Second)
 	w.ail(sick, ailment{})
 	w.checkMending()
+}
+
+// stayLate has what passes for a cure: peers that are slowed by copies, peers that are not heard, and a lack of work.
+func (w *world) stayLate() {
+	sick := oneOf(w, w.bootQuiet(5)...)
+	staysLate := func(though string) {
+		if w.runUntil(4*time.Second, func() bool { return w.echoing.lateness(sick).Cause == "" }) {
+			w.fail(TermServed, "%v calls itself quick, since %s", sick, though)
+		}
+	}
+	staysQuarantined := func(span time.Duration) {
+		w.ail(sick, ailment{})
+		w.runUntil(5*time.Second, func() bool { return w.echoing.lateness(sick).Cause == "" })
+		if w.runUntil(span, func() bool { return !w.manager.state.Standings[sick.info.Name].Quarantined }) {
+			w.fail(TermServed, "%v was released within %v of its cure", sick, span)
+		}
+		w.checkMending()
+	}
+	w.ail(sick, ailment{awaitsCore: 2 * time.Second})
+	w.checkStepsAside(sick, 3*time.Second)
+	w.ail(sick, ailment{usesCore: -90 * ms, awaitsCore: 80 * ms})
+	staysLate("it is idle")
+	staysQuarantined(2500 * ms)
+
+	w.ail(sick, ailment{linksTake: 20 * ms})
+	w.checkStepsAside(sick, 3*time.Second)
+	for _, n := range w.nodes {
+		w.ail(n, ailment{linksTake: max(w.echoing.ailments[n].linksTake, 8*ms)})
+	}
+	staysLate("its peers are busy")
+	clear(w.echoing.ailments)
+	w.ail(sick, ailment{linksTake: 20 * ms})
+	w.network.cuts = []*cut{{from: set(w.nodes), to: set([]*node{sick})}}
+	staysLate("it hears no peer")
+	w.network.cuts = nil
+	w.run(9 * time.Second) // Its grace ends.
+	staysQuarantined(12 * time.Second)
 }
 
 func (w *world) pauseOneNode() {

@@ -58,9 +58,10 @@ func (w *Watch) starvation(peers Pace) view.Lateness {
 	waits := shortest > w.limits.queued+slowerBy*peers.Queued
 	if w.lasting.Cause == view.Starved {
 		// It has less to do while it is aside, and that must not pass for a cure. So its wait is now taken in proportion to its work.
-		waits = longest > w.limits.queued/4 && longest.Seconds()*peers.Used.Seconds() > 2*peers.Queued.Seconds()*used.Seconds()
+		matters := longest > min(w.limits.queued/4, max(2*used, w.limits.queued/32))
+		waits = matters && longest.Seconds()*peers.Used.Seconds() > 2*peers.Queued.Seconds()*used.Seconds()
 	}
-	if busier := used > peers.Used+peers.Used/4; !waits || busier {
+	if busier := used > peers.Used+peers.Used/4 && w.lasting.Cause != view.Starved; !waits || busier {
 		return view.Lateness{}
 	}
 	return view.Lateness{Cause: view.Starved, Takes: shortest, Peers: peers.Queued}

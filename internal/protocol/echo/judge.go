@@ -21,6 +21,11 @@ const (
 	crowdedAbove = 500 * time.Millisecond
 	// A peer's figures count for this long.
 	paceLasts = time.Second
+	// With fewer than leastPeers, a node has no yardstick.
+	leastPeers = 2
+	// A late node is cured once its delay is this part of the limit, or once it has not been found late for doubtFor.
+	wellWithin = 0.75
+	doubtFor   = 20 * time.Second
 )
 
 // limits are the least delays that are worth a change of view.
@@ -54,7 +59,7 @@ func (w *Watch) yardstick(now Time) (pace Pace, known bool) {
 			heard = append(heard, p.pace)
 		}
 	}
-	if len(heard) < 2 || 2*len(heard) <= len(w.peers) || len(w.past.rounds) < firstRounds {
+	if len(heard) < leastPeers || 2*len(heard) <= len(w.peers) || len(w.past.rounds) < firstRounds {
 		return Pace{}, false
 	}
 	figures := make([]time.Duration, len(heard))
@@ -73,35 +78,63 @@ func (w *Watch) yardstick(now Time) (pace Pace, known bool) {
 	}, true
 }
 
-// judge returns the lateness that has lasted, if any. Its figures stay as they first were, so that it makes one report.
-func (w *Watch) judge(now Time) view.Lateness {
+// verdict is a lateness that has lasted. Its figures stay as they first were, so that it makes one report.
+type verdict struct {
+	view.Lateness
+	// peers is the yardstick by which the node was first found late, and upheld is when it was last found so.
+	peers  Pace
+	upheld Time
+}
+
+// judge renews the verdict. Peers that are new, silent or busy with copies do not show that the node has become quick (A7).
+// So it is cured once it is well within the limit that it first broke, or once nothing has upheld the verdict for doubtFor.
+func (w *Watch) judge(now Time) {
+	v := &w.lasting
 	peers, known := w.yardstick(now)
-	if !known {
-		return view.Lateness{}
+	for _, cause := range lastingCauses {
+		if late := w.lateBeside(peers, cause, 1); known && late.Cause != "" {
+			if late.Cause != v.Cause {
+				v.Lateness, v.peers = late, peers
+			}
+			v.upheld = now
+			return
+		}
 	}
+	cured := known && w.lateBeside(v.peers, v.Cause, wellWithin).Cause == ""
+	if cured || now-v.upheld > doubtFor || len(w.peers) < leastPeers {
+		*v = verdict{}
+	}
+}
+
+var lastingCauses = []view.Cause{view.SlowDisk, view.SlowAnswers, view.Pauses, view.Starved}
+
+// lateBeside returns the node's lateness of one kind, if any. Its usual delays are held to this part of their limits.
+func (w *Watch) lateBeside(peers Pace, cause view.Cause, part float64) view.Lateness {
 	// To be late, nearly all rounds must be. To be quick again, most must be.
 	share := 0.1
 	if w.lasting.Cause != "" {
 		share = 0.6
 	}
-	syncs := w.past.syncs(func(r round) time.Duration { return r.shortestSync })
-	sync, turn := quantile(syncs, share), quantile(w.past.turns(), share)
 	least := w.limits.beside(peers)
-	var late view.Lateness
-	switch pauses := w.pauses(max(least.pause, overNoise*peers.Worst)); {
-	case len(syncs) == recentRounds && sync > least.sync+slowerBy*peers.Sync:
-		late = view.Lateness{Cause: view.SlowDisk, Takes: sync, Peers: peers.Sync}
-	case turn > least.turn+slowerBy*peers.Turn:
-		late = view.Lateness{Cause: view.SlowAnswers, Takes: turn, Peers: peers.Turn}
-	case len(pauses) >= leastPauses:
-		late = view.Lateness{Cause: view.Pauses, Takes: slices.Max(pauses), Peers: peers.Worst}
-	default:
-		late = w.starvation(peers)
+	exceeds := func(delay, limit time.Duration) bool { return float64(delay) > part*float64(limit) }
+	switch cause {
+	case view.SlowDisk:
+		syncs := w.past.syncs(func(r round) time.Duration { return r.shortestSync })
+		if sync := quantile(syncs, share); len(syncs) == recentRounds && exceeds(sync, least.sync+slowerBy*peers.Sync) {
+			return view.Lateness{Cause: cause, Takes: sync, Peers: peers.Sync}
+		}
+	case view.SlowAnswers:
+		if turn := quantile(w.past.turns(), share); exceeds(turn, least.turn+slowerBy*peers.Turn) {
+			return view.Lateness{Cause: cause, Takes: turn, Peers: peers.Turn}
+		}
+	case view.Pauses:
+		if pauses := w.pauses(max(least.pause, overNoise*peers.Worst)); len(pauses) >= leastPauses {
+			return view.Lateness{Cause: cause, Takes: slices.Max(pauses), Peers: peers.Worst}
+		}
+	case view.Starved:
+		return w.starvation(peers)
 	}
-	if late.Cause == w.lasting.Cause {
-		return w.lasting
-	}
-	return late
+	return view.Lateness{}
 }
 
 // pauses returns the recent ones that were over the limit. One pause may show in two rounds in a row, as a timer and as a sync.

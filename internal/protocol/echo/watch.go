@@ -15,6 +15,8 @@ const (
 	restLook = 2 * roundEvery
 	// stalledLook is how often a node that has reported a stall looks whether that is over.
 	stalledLook = 2 * time.Millisecond
+	// A slow disk may stall and recover ten times a second. Such claims are one spell, until there is none for spellEnds.
+	spellEnds = 10 * time.Second
 	// slowestDisk is the least speed, in bytes a second, that is expected of a sound disk.
 	slowestDisk = 50 << 20
 	// A timer that is this late shows that the process stood still. A sync may have ended unseen meanwhile.
@@ -92,7 +94,10 @@ type Watch struct {
 	// stallAsked is when the peers were last asked about a sync that is overdue, and probedAt when the disk was.
 	stallAsked, probedAt Time
 
-	stall, lasting view.Lateness
+	stall   view.Lateness
+	lasting verdict
+	// Until spellUntil, that it is late is no news.
+	spellUntil Time
 }
 
 // New returns the Watch of a node that has no peers yet.
@@ -123,12 +128,22 @@ func (w *Watch) peer(name string) *peer {
 // Lateness returns the node's word on itself, as of the last Look.
 func (w *Watch) Lateness() view.Lateness {
 	if w.lasting.Cause != "" {
-		return w.lasting
+		return w.lasting.Lateness
 	}
 	return w.stall
 }
 
 func (w *Watch) isLate() bool { return w.Lateness().Cause != "" }
+
+// News is Lateness for one caller, after each Look. It also reports whether a spell of lateness has just begun.
+func (w *Watch) News() (late view.Lateness, isNews bool) {
+	if late = w.Lateness(); late.Cause == "" {
+		return late, false
+	}
+	isNews = w.lookedAt >= w.spellUntil
+	w.spellUntil = w.lookedAt + spellEnds
+	return late, isNews
+}
 
 // LatePeer returns the peer that has most recently been late, if one has been at any time from since on.
 func (w *Watch) LatePeer(now, since Time) string {
@@ -210,7 +225,7 @@ func allowance(bytes int64) time.Duration { return time.Duration(bytes) * (time.
 func (w *Watch) endRound(now Time) {
 	if w.roundEnds != 0 {
 		// The round that ends is left to the next judgment. By then the peers have told of a pause that they shared.
-		w.lasting = w.judge(now)
+		w.judge(now)
 		if !w.round.logged && w.disk.Waiting == 0 && now < w.trialUntil {
 			w.host.Probe()
 		}

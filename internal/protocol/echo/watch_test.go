@@ -37,6 +37,7 @@ type node struct {
 	cpu, queued   time.Duration
 	uses, waits   time.Duration // for a core, in each millisecond
 	told          view.Cause
+	news          int
 }
 
 func newRoom(warmUp time.Duration) *room {
@@ -91,6 +92,9 @@ func (n *node) step() {
 	}
 	if n.now >= n.due {
 		n.due = n.watch.Look(n.now)
+		if _, isNews := n.watch.News(); isNews {
+			n.news++
+		}
 		if n.watch.WantsQueued(n.now) {
 			n.watch.NoteQueued(n.now, n.queued)
 		}
@@ -242,6 +246,36 @@ func TestASlowDiskIsLateUntilItIsQuick(t *testing.T) {
 	r.nodes[0].syncTakes = takes(ms)
 	if r.run(2 * time.Second); r.nodes[0].told != "" {
 		t.Errorf("its probes are quick, and it still says %q", r.nodes[0].told)
+	}
+}
+
+func TestANodeThatIsLikeItsPeersForLongIsCured(t *testing.T) {
+	r := newRoom(8 * time.Second)
+	r.nodes[0].syncTakes = takes(16 * ms)
+	r.run(2 * time.Second)
+	r.expect(t, "n0:[slow disk]")
+	for _, n := range r.nodes {
+		n.syncTakes = takes(16 * ms)
+	}
+	if r.run(doubtFor - time.Second); r.nodes[0].told != view.SlowDisk {
+		t.Errorf("a spell of slow peers has passed for a cure")
+	}
+	if r.run(3 * time.Second); r.nodes[0].told != "" {
+		t.Errorf("it has long been like its peers, and still says %q", r.nodes[0].told)
+	}
+}
+
+func TestASpellOfStallsIsNewsOnce(t *testing.T) {
+	r := newRoom(8 * time.Second)
+	for spell := 1; spell <= 2; spell++ {
+		for range 30 {
+			r.nodes[0].stall(50 * ms)
+			r.run(100 * ms)
+		}
+		if claims, news := len(r.said["n0"]), r.nodes[0].news; claims < 20*spell || news != spell {
+			t.Errorf("%d spells made %d claims, of which %d were news", spell, claims, news)
+		}
+		r.run(spellEnds + time.Second)
 	}
 }
 

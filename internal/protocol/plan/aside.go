@@ -103,6 +103,12 @@ func (c *draft) expectsReturn() bool {
 	return aside > 0 && len(c.members)+aside >= c.settings.Replicas && !c.passed(c.Vacated, asideGrace)
 }
 
+// outstayed reports whether a node that is aside was still late when its grace ended. Its return would break off the copies
+// that replace it, and those slow its peers, beside which it may then seem quick for a moment.
+func (p *planner) outstayed(n *node) bool {
+	return n.isAside() && n.heard != nil && p.exceeds(n.heard.lateAt.Sub(p.local(n.Since)), asideGrace)
+}
+
 // hasSteppedAside reports whether any of the nodes has stepped aside, or returned from that, within so long.
 func (p *planner) hasSteppedAside(nodes []*node, within leases) bool {
 	return slices.ContainsFunc(nodes, func(n *node) bool { return n.Aside != "" && !p.passed(n.Since, within) })

@@ -73,8 +73,11 @@ func (p *planner) term(n *node) leases {
 		return 0
 	}
 	term := leases(int(1) << (strikes - 1))
-	if n.Aside == "" {
+	if n.Aside != view.StalledDisk { // Only a stall is over when it ends.
 		term *= firstTerm
+	}
+	if p.outstayed(n) {
+		term = max(term, asideGrace)
 	}
 	if !atLeast(p.settings.Replicas, p.nodes, func(o *node) bool { return o.usable() && !o.Quarantined }) {
 		return min(term, neededTerm)
