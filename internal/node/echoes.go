@@ -95,16 +95,17 @@ func (e *echoes) run() {
 		}
 		n.flush()
 		if wantsQueued {
-			e.noteQueued(queued.Total())
+			e.noteCores(queued.Total(), footprint.Stolen())
 		}
 		timer.Reset(next - now())
 	}
 }
 
-func (e *echoes) noteQueued(total time.Duration) {
+func (e *echoes) noteCores(queued, stolen time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.watch.NoteQueued(now(), total)
+	e.watch.NoteQueued(now(), queued)
+	e.watch.NoteStolen(now(), stolen)
 }
 
 // meet finds the peers: the members of every chain that names this node.

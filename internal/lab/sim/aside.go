@@ -34,7 +34,7 @@ var asideScenes = []func(*world){
 	(*world).stallOneDisk, (*world).stallAgainAndAgain, (*world).slowAllAlike, (*world).slowOneDisk, (*world).slowOneNode,
 	(*world).pauseOneNode, (*world).stallAtTheFloor, (*world).slowThreeDisks, (*world).loseMajorityWithANodeAside,
 	(*world).stallAmidFaults, (*world).stallAmidMoves, (*world).stallInRegions, (*world).stallAHeadThatIsAhead,
-	(*world).stayLate,
+	(*world).stayLate, (*world).stealCores,
 }
 
 func (w *world) steppingAside() {
@@ -225,8 +225,10 @@ func (w *world) stayLate() {
 		}
 		w.checkMending()
 	}
-	w.ail(sick, ailment{awaitsCore: 2 * time.Second})
+	w.ail(sick, ailment{linksTake: 20 * ms}) // Its answers are the first sign that it is starved.
 	w.checkStepsAside(sick, 3*time.Second)
+	w.ail(sick, ailment{linksTake: 20 * ms, awaitsCore: 2 * time.Second})
+	w.run(3 * time.Second)
 	w.ail(sick, ailment{usesCore: -90 * ms, awaitsCore: 80 * ms})
 	staysLate("it is idle")
 	staysQuarantined(2500 * ms)
@@ -244,6 +246,38 @@ func (w *world) stayLate() {
 	w.network.cuts = nil
 	w.run(9 * time.Second) // Its grace ends.
 	staysQuarantined(12 * time.Second)
+}
+
+// stealCores has hypervisors take cores: from all nodes, from one for a moment, and then from two for long.
+func (w *world) stealCores() {
+	members := w.bootQuiet(9)
+	before, first, second, robbed := w.views(), members[0], members[1], ailment{losesCores: 650 * ms}
+	for _, n := range w.nodes {
+		w.ail(n, robbed)
+	}
+	w.run(11 * time.Second)
+	clear(w.echoing.ailments)
+	w.run(10 * time.Second)
+	w.ail(first, robbed)
+	w.run(6 * time.Second)
+	w.ail(first, ailment{losesCores: robbed.losesCores, stalledUntil: w.now + 70*ms})
+	if w.runUntil(time.Second, func() bool { return w.echoing.lateness(first).Cause != "" }) || w.views() != before {
+		w.fail(AlikeStay, "%v says %+v, and there were %d views", first, w.echoing.lateness(first), w.views()-before)
+	}
+	w.ail(second, robbed)
+	w.checkStepsAside(first, 3*time.Second)
+	w.ail(first, ailment{losesCores: 400 * ms})
+	w.run(10 * time.Second)
+	if standings := w.manager.state.Standings; w.echoing.lateness(second).Cause == "" || standings[second.info.Name].Quarantined {
+		w.fail(FloorKept, "%v says %+v: %+v", second, w.echoing.lateness(second), standings)
+	}
+	if w.isMember(first) || w.echoing.lateness(first).Cause == "" {
+		w.fail(TermServed, "%v still loses 40%% of its time, and calls itself quick", first)
+	}
+	w.ail(second, ailment{losesCores: robbed.losesCores, stalledUntil: w.now + 2*time.Second})
+	w.checkStepsAside(second, time.Second)
+	clear(w.echoing.ailments)
+	w.checkMending()
 }
 
 func (w *world) pauseOneNode() {

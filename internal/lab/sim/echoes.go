@@ -22,6 +22,7 @@ type ailment struct {
 	syncTakes, linksTake time.Duration // beyond the usual
 	// In each second it uses a core for usesCore beyond the usual, and waits for one for awaitsCore.
 	usesCore, awaitsCore time.Duration
+	losesCores           time.Duration // to its hypervisor, in each second
 }
 
 // watcher is the echo.Host of one process.
@@ -32,8 +33,8 @@ type watcher struct {
 	due        time.Duration
 	log, probe timedSync
 	last       echo.Disk
-	// It has used a core and waited for one for so long, until countedAt.
-	used, queued, countedAt time.Duration
+	// It has used a core, waited for one, and been robbed of its cores for so long, until countedAt.
+	used, queued, stolen, countedAt time.Duration
 }
 
 // timedSync is the newest sync of a file, in true time.
@@ -99,6 +100,7 @@ func (w *watcher) look() {
 	next := w.watch.Look(w.time())
 	if w.watch.WantsQueued(w.time()) {
 		w.watch.NoteQueued(w.time(), w.queued)
+		w.watch.NoteStolen(w.time(), w.stolen)
 	}
 	if late := w.watch.Lateness(); late != w.told {
 		w.tracef("%v says of itself: %q, %v against %v", w.node, late.Cause, late.Takes, late.Peers)
@@ -113,6 +115,7 @@ func (w *watcher) countCores() {
 	ailment, passed := w.echoing.ailments[w.node], (w.now - w.countedAt).Seconds()
 	w.used += time.Duration(passed * float64(usual+ailment.usesCore))
 	w.queued += time.Duration(passed * float64(ailment.awaitsCore))
+	w.stolen += time.Duration(passed * float64(ailment.losesCores))
 	w.countedAt = w.now
 }
 

@@ -15,10 +15,11 @@ const (
 	SlowAnswers Cause = "slow answers"
 	Pauses      Cause = "pauses"
 	Starved     Cause = "starved"
+	Robbed      Cause = "stolen cores"
 )
 
 // Causes lists them all.
-var Causes = []Cause{StalledDisk, SlowDisk, SlowAnswers, Pauses, Starved}
+var Causes = []Cause{StalledDisk, SlowDisk, SlowAnswers, Pauses, Starved, Robbed}
 
 // Lateness is a node's own word that it holds up its chains, beside its peers (A1). The zero Lateness says that it does not.
 type Lateness struct {
@@ -36,6 +37,7 @@ func (l Lateness) String() string {
 		SlowAnswers: "its CPU or its network is slow, with answers after",
 		Pauses:      "it or its disk keeps pausing, for up to",
 		Starved:     "it is starved of CPU: in each second its threads wait for a core for",
+		Robbed:      "its hypervisor takes its cores, in each second for",
 	}[l.Cause]
 	return fmt.Sprintf("%s %v, against its peers' %v", what, l.Takes.Round(precision), l.Peers.Round(precision))
 }

@@ -47,22 +47,28 @@ func (c *cores) pace() (used, queued time.Duration) {
 	return quantile(slices.Clone(c.used), 0.5), slices.Max(c.queued)
 }
 
-// starvation is the lateness of a node that waits for a core far longer than its peers do, though it gets no more done.
+// waitsForCores reports whether the node waits for a core so many times as long as its peers do, though it gets no more done.
 // One that uses more than they do waits behind its own work, and to take it out would only pass that work to the next.
-func (w *Watch) starvation(peers Pace) view.Lateness {
+func (w *Watch) waitsForCores(peers Pace, times time.Duration) bool {
 	if len(w.cores.queued) < keptSamples {
-		return view.Lateness{}
+		return false
 	}
-	used, longest := w.cores.pace()
-	shortest := slices.Min(w.cores.queued)
-	waits := shortest > w.limits.queued+slowerBy*peers.Queued
-	if w.lasting.Cause == view.Starved {
+	used, _ := w.cores.pace()
+	waits := slices.Min(w.cores.queued) > w.limits.queued+times*peers.Queued
+	return waits && used <= peers.Used+peers.Used/4
+}
+
+// starvation is the lateness of a node that waits for cores far longer than its peers do.
+func (w *Watch) starvation(peers Pace) view.Lateness {
+	starved := w.waitsForCores(peers, slowerBy)
+	if w.lasting.starved {
 		// It has less to do while it is aside, and that must not pass for a cure. So its wait is now taken in proportion to its work.
+		used, longest := w.cores.pace()
 		matters := longest > min(w.limits.queued/4, max(2*used, w.limits.queued/32))
-		waits = matters && longest.Seconds()*peers.Used.Seconds() > 2*peers.Queued.Seconds()*used.Seconds()
+		starved = matters && longest.Seconds()*peers.Used.Seconds() > 2*peers.Queued.Seconds()*used.Seconds()
 	}
-	if busier := used > peers.Used+peers.Used/4 && w.lasting.Cause != view.Starved; !waits || busier {
+	if !starved {
 		return view.Lateness{}
 	}
-	return view.Lateness{Cause: view.Starved, Takes: shortest, Peers: peers.Queued}
+	return view.Lateness{Cause: view.Starved, Takes: slices.Min(w.cores.queued), Peers: peers.Queued}
 }

@@ -35,12 +35,14 @@ type Pace struct {
 	Waiting, Took, Ago time.Duration
 	// In a second, its threads have had a core for Used, and have waited for one for Queued.
 	Used, Queued time.Duration
+	// Stolen is what its hypervisor takes from the average core in a second.
+	Stolen time.Duration
 }
 
 func (e *Echo) flags() []*bool { return []*bool{&e.Answer, &e.Probe, &e.Late} }
 
 func (e *Echo) times() []*time.Duration {
-	return []*time.Duration{&e.Asked, &e.Sync, &e.Turn, &e.Worst, &e.Waiting, &e.Took, &e.Ago, &e.Used, &e.Queued}
+	return []*time.Duration{&e.Asked, &e.Sync, &e.Turn, &e.Worst, &e.Waiting, &e.Took, &e.Ago, &e.Used, &e.Queued, &e.Stolen}
 }
 
 // Encode returns a byte of flags, and then the times as varints.

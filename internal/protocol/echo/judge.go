@@ -75,6 +75,7 @@ func (w *Watch) yardstick(now Time) (pace Pace, known bool) {
 		Worst:  slower(func(p *Pace) time.Duration { return p.Worst }),
 		Used:   slower(func(p *Pace) time.Duration { return p.Used }),
 		Queued: slower(func(p *Pace) time.Duration { return p.Queued }),
+		Stolen: slower(func(p *Pace) time.Duration { return p.Stolen }),
 	}, true
 }
 
@@ -84,6 +85,8 @@ type verdict struct {
 	// peers is the yardstick by which the node was first found late, and upheld is when it was last found so.
 	peers  Pace
 	upheld Time
+	// starved says that it has waited for cores meanwhile. Slow answers or pauses may be only the first sign of that.
+	starved bool
 }
 
 // judge renews the verdict. Peers that are new, silent or busy with copies do not show that the node has become quick (A7).
@@ -92,24 +95,27 @@ func (w *Watch) judge(now Time) {
 	v := &w.lasting
 	peers, known := w.yardstick(now)
 	for _, cause := range lastingCauses {
-		if late := w.lateBeside(peers, cause, 1); known && late.Cause != "" {
-			if late.Cause != v.Cause {
-				v.Lateness, v.peers = late, peers
+		if late := w.lateBeside(now, peers, cause, 1); known && late.Cause != "" {
+			if v.Cause == "" {
+				v.peers = peers
 			}
-			v.upheld = now
+			if late.Cause != v.Cause {
+				v.Lateness = late
+			}
+			v.upheld, v.starved = now, v.starved || w.waitsForCores(peers, slowerBy/2)
 			return
 		}
 	}
-	cured := known && w.lateBeside(v.peers, v.Cause, wellWithin).Cause == ""
+	cured := known && w.lateBeside(now, v.peers, v.Cause, wellWithin).Cause == ""
 	if cured || now-v.upheld > doubtFor || len(w.peers) < leastPeers {
 		*v = verdict{}
 	}
 }
 
-var lastingCauses = []view.Cause{view.SlowDisk, view.SlowAnswers, view.Pauses, view.Starved}
+var lastingCauses = []view.Cause{view.SlowDisk, view.SlowAnswers, view.Pauses, view.Starved, view.Robbed}
 
 // lateBeside returns the node's lateness of one kind, if any. Its usual delays are held to this part of their limits.
-func (w *Watch) lateBeside(peers Pace, cause view.Cause, part float64) view.Lateness {
+func (w *Watch) lateBeside(now Time, peers Pace, cause view.Cause, part float64) view.Lateness {
 	// To be late, nearly all rounds must be. To be quick again, most must be.
 	share := 0.1
 	if w.lasting.Cause != "" {
@@ -133,6 +139,8 @@ func (w *Watch) lateBeside(peers Pace, cause view.Cause, part float64) view.Late
 		}
 	case view.Starved:
 		return w.starvation(peers)
+	case view.Robbed:
+		return w.robbery(now, peers)
 	}
 	return view.Lateness{}
 }
@@ -160,7 +168,7 @@ func (w *Watch) watchStall(now Time) (next Time) {
 	if holdsUp := w.disk.Backlog > 0 || now < w.trialUntil; !known || !holdsUp || w.disk.Waiting == 0 {
 		return now + w.limits.stall
 	}
-	limit := max(w.limits.beside(peers).stall, overNoise*peers.Worst) + allowance(w.disk.Backlog)
+	limit := max(w.limits.beside(peers).stall, overNoise*peers.Worst) + allowance(w.disk.Backlog) + w.stolenAllowance(now, peers)
 	if left := w.untilOverdue(now, waited, limit); left > 0 {
 		return now + min(left, w.limits.stall)
 	}

@@ -91,6 +91,7 @@ type Watch struct {
 	round                 round
 	past                  history
 	cores                 cores
+	theft                 theft
 	// stallAsked is when the peers were last asked about a sync that is overdue, and probedAt when the disk was.
 	stallAsked, probedAt Time
 
@@ -127,10 +128,11 @@ func (w *Watch) peer(name string) *peer {
 
 // Lateness returns the node's word on itself, as of the last Look.
 func (w *Watch) Lateness() view.Lateness {
-	if w.lasting.Cause != "" {
-		return w.lasting.Lateness
+	// A stall may take a node out where stolen cores would not (A4).
+	if w.lasting.Cause == "" || w.lasting.Cause == view.Robbed && w.stall.Cause != "" {
+		return w.stall
 	}
-	return w.stall
+	return w.lasting.Lateness
 }
 
 func (w *Watch) isLate() bool { return w.Lateness().Cause != "" }
@@ -252,6 +254,7 @@ func (w *Watch) pace(now Time, disk Disk) Pace {
 	pace.Worst = max(pace.Worst, w.round.worst, disk.Waiting, disk.Took)
 	pace.Waiting, pace.Took, pace.Ago = disk.Waiting, disk.Took, now-disk.Ended+disk.Took
 	pace.Used, pace.Queued = w.cores.pace()
+	pace.Stolen, _ = w.theft.rate(now)
 	return pace
 }
 

@@ -38,6 +38,7 @@ type node struct {
 	uses, waits   time.Duration // for a core, in each millisecond
 	told          view.Cause
 	news          int
+	stolen, loses time.Duration // to its hypervisor: in all, and in each millisecond
 }
 
 func newRoom(warmUp time.Duration) *room {
@@ -76,6 +77,7 @@ func (r *room) run(d time.Duration) {
 
 func (n *node) step() {
 	n.cpu, n.queued = n.cpu+n.uses, n.queued+n.waits
+	n.stolen += n.loses
 	if n.working {
 		n.cpu += ms
 	}
@@ -97,6 +99,7 @@ func (n *node) step() {
 		}
 		if n.watch.WantsQueued(n.now) {
 			n.watch.NoteQueued(n.now, n.queued)
+			n.watch.NoteStolen(n.now, n.stolen)
 		}
 	}
 	if cause := n.watch.Lateness().Cause; cause != n.told {
@@ -331,6 +334,48 @@ func TestOnlyANodeThatWaitsForCoresAloneAndIsNoBusierIsStarved(t *testing.T) {
 	}
 }
 
+// The nodes of one machine read one count, but at other moments, and not while they rest or stand still.
+func TestTheNodesOfOneMachineAreNeverRobbed(t *testing.T) {
+	r, random := newRoom(0), rand.New(rand.NewPCG(1, 1))
+	for range 300 {
+		loses := time.Duration(random.IntN(2)) * ms
+		for _, n := range r.nodes {
+			n.loses = loses
+		}
+		switch n := r.nodes[1+random.IntN(4)]; random.IntN(8) {
+		case 0:
+			n.frozenUntil = r.now + time.Duration(random.IntN(3000))*ms
+		case 1:
+			for _, n := range r.nodes[1:] {
+				n.idle = !n.idle
+			}
+		}
+		r.run(time.Duration(random.IntN(6000)) * ms)
+	}
+	for name, causes := range r.said {
+		if slices.Contains(causes, view.Robbed) {
+			t.Errorf("%s has said %v", name, causes)
+		}
+	}
+}
+
+func TestANodeThatAloneLosesItsCoresIsRobbed(t *testing.T) {
+	r := newRoom(0)
+	for _, n := range r.nodes {
+		n.loses = ms / 10
+	}
+	r.run(12 * time.Second)
+	r.nodes[0].loses = 6 * ms / 10
+	r.run(7 * time.Second)
+	r.expect(t, "")
+	r.run(3 * time.Second)
+	r.expect(t, "n0:[stolen cores]")
+	r.nodes[0].loses = ms / 10
+	if r.run(7 * time.Second); r.nodes[0].told != "" {
+		t.Errorf("it has its cores, and still says %q", r.nodes[0].told)
+	}
+}
+
 // A node that takes in copies does so on cores that all are waiting for.
 func TestABurstOfWorkOnACrowdedMachineIsNotLateness(t *testing.T) {
 	r := newRoom(0)
@@ -387,7 +432,7 @@ func TestIdleNodesSendNothing(t *testing.T) {
 }
 
 func TestAnEchoThatIsCutShortIsRefused(t *testing.T) {
-	e := Echo{Answer: true, Late: true, Asked: time.Hour, Pace: Pace{1, 2, 3, 4, 5, -6, 7, 8}}
+	e := Echo{Answer: true, Late: true, Asked: time.Hour, Pace: Pace{1, 2, 3, 4, 5, -6, 7, 8, 9}}
 	b := e.Encode()
 	for size := range b {
 		if _, ok := Decode(b[:size]); ok {

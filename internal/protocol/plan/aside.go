@@ -14,6 +14,8 @@ const (
 	fewestDisks = 3
 	// maxAside is how many nodes of a cell may be aside at a time.
 	maxAside = 2
+	// A node whose cores are stolen stays in its chains once one node in robbedOneIn is aside.
+	robbedOneIn = 100
 )
 
 func (n *node) isLate() bool  { return n.reached && n.heard.report.Late.Cause != "" }
@@ -33,7 +35,16 @@ func (p *planner) hearTheLate(s *State) {
 		}
 		unnoticed := len(p.arbiters.Witnesses) == 0 && !p.passed(n.heard.lateSince, stallHearing)
 		n.stepsAside = !unnoticed && p.hasRoomFor(n) && count(p.cellmates(s, n), (*node).isOut) < maxAside
+		if n.stepsAside && n.heard.report.Late.Cause == view.Robbed {
+			n.stepsAside = p.maySpareRobbed(s, n)
+		}
 	}
+}
+
+// maySpareRobbed is asked of a node that is counted as out already. Crowded hypervisors rob many machines at once, and each
+// costs its chains only some milliseconds. So few leave for that, and none takes the place that a sick disk may need.
+func (p *planner) maySpareRobbed(s *State, n *node) bool {
+	return count(p.cellmates(s, n), (*node).isOut) == 1 && count(p.nodes, (*node).isOut) <= 1+len(p.nodes)/robbedOneIn
 }
 
 // isOut reports whether the node runs, and is aside or about to be.
