@@ -82,6 +82,9 @@ func (e *echoes) run() {
 			e.meet(m)
 		}
 		e.mu.Lock()
+		if n.cluster.Load().mesh.Flooded(now()) {
+			e.watch.NoteFlood(now())
+		}
 		next := e.watch.Look(now())
 		late, isNews := e.watch.News()
 		wantsQueued := e.watch.WantsQueued(now())

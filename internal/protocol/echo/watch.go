@@ -94,6 +94,7 @@ type Watch struct {
 	theft                 theft
 	// stallAsked is when the peers were last asked about a sync that is overdue, and probedAt when the disk was.
 	stallAsked, probedAt Time
+	floodUntil           Time // see NoteFlood
 
 	stall   view.Lateness
 	lasting verdict
@@ -258,6 +259,10 @@ func (w *Watch) pace(now Time, disk Disk) Pace {
 	return pace
 }
 
+// NoteFlood says that the node has filled its links with its own heads' entries. Its echoes wait behind those, so for
+// a second they say nothing of its health. Taking it out would only pass that work to the next head.
+func (w *Watch) NoteFlood(now Time) { w.floodUntil = now + time.Second }
+
 // Receive handles an echo. It reports whether a Look should follow at once.
 func (w *Watch) Receive(now Time, from string, e Echo) (look bool) {
 	if !e.Answer {
@@ -280,6 +285,8 @@ func (w *Watch) Receive(now Time, from string, e Echo) (look bool) {
 	}
 	if e.Answer {
 		p.owedSince = 0
+	}
+	if e.Answer && now >= w.floodUntil {
 		w.round.noteTrip(max(now-e.Asked-p.Distance, 0))
 	}
 	return e.Answer && e.Asked == w.stallAsked && w.stall.Cause == ""
