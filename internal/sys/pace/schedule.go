@@ -37,6 +37,10 @@ type Schedule struct {
 	load        float64       // in cores
 	skips       bool          // every other beat
 
+	// One sync in twenty may end after the exchange, which costs each peer a packet and its keys some time dirty.
+	hop, syncTakes estimate
+	syncBegan      time.Duration // 0 once it has ended
+
 	inRounds  bool
 	stage     stage
 	next      time.Duration // the next beat
@@ -60,6 +64,7 @@ func NewSchedule(round time.Duration) Schedule {
 		s.beat = max(round/beats, time.Microsecond)
 		s.round = beats * s.beat
 	}
+	s.hop, s.syncTakes = estimate{0, 2}, estimate{s.round, 20}
 	return s
 }
 
@@ -84,6 +89,22 @@ func (s *Schedule) NoteWrites(now time.Duration, count int) (inRounds bool) {
 		s.inRounds = true
 	}
 	return s.inRounds
+}
+
+// NoteSync says that a sync has ended.
+func (s *Schedule) NoteSync(now time.Duration) {
+	if s.syncBegan != 0 {
+		s.syncTakes.note(now-s.syncBegan, s.round)
+		s.syncBegan = 0
+	}
+}
+
+// NoteHop says how long after this node's exchange the next marks came. If that was long, the peers' came before it.
+func (s *Schedule) NoteHop(took time.Duration) {
+	if took > s.round/2 {
+		took = 0
+	}
+	s.hop.note(took, s.round)
 }
 
 // OnBeat reports whether the clients that may wait are to be read only on the beat.
@@ -112,8 +133,8 @@ func (s *Schedule) Beat(now time.Duration) (beat, sync bool) {
 // advanceRound reports whether the log's sync begins with this beat.
 func (s *Schedule) advanceRound(now time.Duration) (sync bool) {
 	round := now - now%s.round
-	if s.stage == exchanged && (round != s.thisRound || now-round >= s.round/3) {
-		s.stage, sync = synced, true
+	if s.stage == exchanged && (round != s.thisRound || now-round >= s.syncAt()) {
+		s.stage, s.syncBegan, sync = synced, now, true
 		s.inRounds = s.writes.Observe(now, 0)
 	}
 	if s.inRounds && round != s.thisRound {
@@ -128,8 +149,13 @@ func (s *Schedule) maySkip(beat time.Duration) bool {
 	return s.skips && s.reads.on && beat/s.beat%2 == 1 && !ofRound
 }
 
-// syncAt is how far into a round its sync begins.
-func (s *Schedule) syncAt() time.Duration { return (s.round/3 + s.beat - 1) / s.beat * s.beat }
+// syncAt is how far into a round its sync begins. An entry that misses the sync at any member waits a whole round.
+// So it begins a round trip later, as far as it then still ends before the exchange.
+func (s *Schedule) syncAt() time.Duration {
+	earliest := (s.round/3 + s.beat - 1) / s.beat * s.beat
+	later := min(earliest+2*s.hop.value, s.round-max(s.syncTakes.value, 2*s.beat))
+	return max(earliest, later/s.beat*s.beat)
+}
 
 func (s *Schedule) follow(now time.Duration) {
 	s.reads.advance(now)
