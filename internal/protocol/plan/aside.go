@@ -14,6 +14,8 @@ const (
 	fewestDisks = 3
 	// maxAside is how many nodes of a cell may be aside at a time.
 	maxAside = 2
+	// A node whose cores are stolen stays in its chains once one node in robbedOneIn is aside.
+	robbedOneIn = 100
 )
 
 func (n *node) isLate() bool  { return n.reached && n.heard.report.Late.Cause != "" }
@@ -33,7 +35,16 @@ func (p *planner) hearTheLate(s *State) {
 		}
 		unnoticed := len(p.arbiters.Witnesses) == 0 && !p.passed(n.heard.lateSince, stallHearing)
 		n.stepsAside = !unnoticed && p.hasRoomFor(n) && count(p.cellmates(s, n), (*node).isOut) < maxAside
+		if n.stepsAside && n.heard.report.Late.Cause == view.Robbed {
+			n.stepsAside = p.maySpareRobbed(s, n)
+		}
 	}
+}
+
+// maySpareRobbed is asked of a node that is counted as out already. Crowded hypervisors rob many machines at once, and each
+// costs its chains only some milliseconds. So few leave for that, and none takes the place that a sick disk may need.
+func (p *planner) maySpareRobbed(s *State, n *node) bool {
+	return count(p.cellmates(s, n), (*node).isOut) == 1 && count(p.nodes, (*node).isOut) <= 1+len(p.nodes)/robbedOneIn
 }
 
 // isOut reports whether the node runs, and is aside or about to be.
@@ -101,6 +112,12 @@ func (c *draft) spared() group {
 func (c *draft) expectsReturn() bool {
 	aside := count(c.Learners, func(l Learner) bool { return c.byName[l.Node].isAside() })
 	return aside > 0 && len(c.members)+aside >= c.settings.Replicas && !c.passed(c.Vacated, asideGrace)
+}
+
+// outstayed reports whether a node that is aside was still late when its grace ended. Its return would break off the copies
+// that replace it, and those slow its peers, beside which it may then seem quick for a moment.
+func (p *planner) outstayed(n *node) bool {
+	return n.isAside() && n.heard != nil && p.exceeds(n.heard.lateAt.Sub(p.local(n.Since)), asideGrace)
 }
 
 // hasSteppedAside reports whether any of the nodes has stepped aside, or returned from that, within so long.
