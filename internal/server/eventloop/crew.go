@@ -20,6 +20,9 @@ const (
 	// cold caches, and takes the replicas' memory from the leader's, which costs far more than its wake-up does.
 	worthAWakeIfPatient = timeSlice
 	helpAfterIfPatient  = 4 * time.Millisecond
+	// Most of a round's work comes in its first half. So a lone worker who is this busy on average is saturated
+	// in each round, and needs a helper for patient work as a crew of two would (journal/read-tail.md).
+	saturatedInBursts = 0.5
 )
 
 // crew decides how many workers run tasks. Each one more costs wake-ups, and passes the
@@ -27,6 +30,8 @@ const (
 type crew struct {
 	cores int // of the process
 	size  int // the workers that the load calls for, the leader among them
+	// forBursts is how many may share the patient work of a small crew.
+	forBursts int
 
 	windowStart time.Duration
 	worked      time.Duration // in this window, by all together
@@ -64,17 +69,20 @@ func (c *crew) resize(busy float64) {
 		c.size = enough
 	}
 	c.size = min(c.size, c.cores)
+	if c.forBursts = 1; busy >= saturatedInBursts && c.cores >= smallCrew+spareCores {
+		c.forBursts = smallCrew
+	}
 }
 
 // wantsAnother reports whether one more should join so many busy workers, while so much work waits.
 func (c *crew) wantsAnother(now time.Duration, busy int, waiting time.Duration, patient bool) bool {
-	worth, helpAt := worthAWake, c.helpAt
+	size, worth, helpAt := c.size, worthAWake, c.helpAt
 	if patient && c.size <= smallCrew {
-		worth, helpAt = worthAWakeIfPatient, helpAt+helpAfterIfPatient-helpAfter
+		size, worth, helpAt = max(size, c.forBursts), worthAWakeIfPatient, helpAt+helpAfterIfPatient-helpAfter
 	}
 	if now >= helpAt {
 		c.helpAt = now + 2*timeSlice
 		return busy < c.cores
 	}
-	return busy < c.size && waiting >= worth*time.Duration(busy)
+	return busy < size && waiting >= worth*time.Duration(busy)
 }

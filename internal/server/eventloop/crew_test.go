@@ -39,3 +39,26 @@ func TestOnlyPatientWorkWaitsLongerForAHelper(t *testing.T) {
 		}
 	}
 }
+
+func TestAHalfBusyWorkerGetsHelpWithABurstOfPatientWork(t *testing.T) {
+	for _, c := range []struct {
+		cores, working int
+		busy           float64
+		waiting        time.Duration
+		patient, want  bool
+	}{
+		{4, 1, 0.7, timeSlice, true, true},
+		{4, 1, 0.7, timeSlice / 2, true, false},
+		{4, 1, 0.3, timeSlice, true, false},
+		{4, 1, 0.7, timeSlice, false, false},
+		{4, 2, 0.7, 4 * timeSlice, true, false},
+		{3, 1, 0.7, timeSlice, true, false},
+	} {
+		workers := crew{cores: c.cores, size: 1}
+		workers.resize(c.busy)
+		workers.noteIdle(0)
+		if workers.wantsAnother(0, c.working, c.waiting, c.patient) != c.want {
+			t.Errorf("%+v: the crew decided otherwise", c)
+		}
+	}
+}
