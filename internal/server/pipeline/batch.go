@@ -47,6 +47,7 @@ type request struct {
 	own     [][]byte        // its words, without those that another node puts first
 	chain   view.ChainID
 	laneKey uint64
+	room    int // for its reply
 	lookup  command.Lookup
 	glance  backend.Glance
 	ticket  chain.Ticket
@@ -122,14 +123,15 @@ func (p *Pipeline) LookAhead(b *Batch) (found bool, err error) {
 
 // add parses a request as far as the key that it reads, if any, and asks for that key's place in the cache.
 func (p *Pipeline) add(b *Batch, m *view.Map, words [][]byte, size int) {
-	r, client := &b.requests[b.count], uint64(0)
+	r, note := &b.requests[b.count], forward.Note{Credit: resp.Small}
 	b.count++
 	r.words, r.size, r.own, r.replica = words, size, nil, nil
 	if p.conn.FromNode {
-		words, client = p.forwarded(words)
+		words, note = p.forwarded(words)
 	}
 	if words != nil && len(words) <= resp.FewWords && m != nil && len(m.Chains) > 0 && r.lookup.Parse(words) {
-		r.own, r.chain, r.laneKey = words, m.ChainOf(r.lookup.Slot()), laneKey(client, r.lookup.Slot())
+		r.own, r.chain, r.laneKey = words, m.ChainOf(r.lookup.Slot()), laneKey(note.ID, r.lookup.Slot())
+		r.room = min(note.Credit, resp.Small)
 		r.glance = p.node.Aim(r.glance, r.chain, r.lookup.Keys()[0])
 	}
 }
@@ -167,15 +169,15 @@ func (b *Batch) fetchFor(present int) {
 	}
 }
 
-// forwarded returns the words and the client of another node's request, or nil unless a batch may answer it.
+// forwarded returns the words and the note of another node's request, or nil unless a batch may answer it.
 // Whether one that was sent behind others may run depends on those (P3).
-func (p *Pipeline) forwarded(words [][]byte) (own [][]byte, client uint64) {
+func (p *Pipeline) forwarded(words [][]byte) (own [][]byte, _ forward.Note) {
 	note, found := forward.ParseNote(words[0])
 	if !found || note.Kind != forward.Request || note.Behind || len(words) == 1 {
-		return nil, 0
+		return nil, note
 	}
 	_, own, _ = p.conn.Users.Cut(words[1:]) // The client's own node has checked its rules.
-	return own, note.ID
+	return own, note
 }
 
 // turnedBack is a read that has to wait. A batch notes it, so that the general path need not find that out again.
@@ -263,9 +265,9 @@ func (p *Pipeline) answer(b *Batch, r *request, terms *Terms, number uint64, out
 	out = p.label(out, number)
 	start := len(out)
 	if isRow {
-		out, ok = r.lookup.Answer(r.own, r.glance, r.replica, terms.Protocol, resp.Small, out)
+		out, ok = r.lookup.Answer(r.own, r.glance, r.replica, terms.Protocol, r.room, out)
 	} else {
-		out, ok = r.lookup.Run(&b.scratch, r.own, terms.User, p.seedOf(number), r.glance, r.replica, terms.Protocol, resp.Small, out)
+		out, ok = r.lookup.Run(&b.scratch, r.own, terms.User, p.seedOf(number), r.glance, r.replica, terms.Protocol, r.room, out)
 	}
 	sufficed := r.glance.Close()
 	if isRow && ok && !sufficed { // Its value is not in the page cache.
@@ -287,7 +289,7 @@ func (p *Pipeline) answerSeveral(b *Batch, r *request, terms *Terms, number uint
 	}
 	state := r.replica.Peek(keys...)
 	defer state.Close()
-	out, ok = b.scratch.Run(state, r.replica, terms.Protocol, resp.Small, p.label(out, number))
+	out, ok = b.scratch.Run(state, r.replica, terms.Protocol, r.room, p.label(out, number))
 	r.failed = false
 	p.work += len(keys) / 4
 	switch {

@@ -42,6 +42,7 @@ type limits struct {
 	nextDeadline *lane.Deadline // of the writes that come next, or nil
 
 	writeRoom int // for a write's reply; it grows with those that the connection has had
+	meanReply int // of the latest reads that it has had forwarded
 }
 
 // Full reports whether the connection should leave its next request unread for now.

@@ -52,7 +52,7 @@ func (p *Pipeline) answerAtOnce(c *call) (ok bool) {
 		return false
 	}
 	reply := c.readMemory(c.chain, p.Buffer())
-	if c.read.step != unconfirmed || !c.replica.Confirm(c.read.ticket) {
+	if c.read.step != unconfirmed || c.exceedsCredit(reply) || !c.replica.Confirm(c.read.ticket) {
 		return false
 	}
 	p.meter(c, len(reply), reply[0] == '-')
@@ -149,6 +149,11 @@ func (p *Pipeline) admit(c *call) {
 func (p *Pipeline) runRead(c *call) bool {
 	switch c.read.step {
 	case answered:
+		if c.exceedsCredit(c.reply) { // It asks for room to spare, and runs again.
+			c.read.step, c.room, c.reply = readMemory, min(2*len(c.reply), resp.Small), nil
+			c.resize(0)
+			break
+		}
 		p.finish(c, lane.Outcome{State: lane.Done})
 	case awaitLease:
 		p.awaitLease(c)
