@@ -85,27 +85,30 @@ func (e *echoes) run() {
 		if n.cluster.Load().mesh.Flooded(now()) {
 			e.watch.NoteFlood(now())
 		}
-		next, late := e.watch.Look(now()), e.watch.Lateness()
+		next := e.watch.Look(now())
+		late, isNews := e.watch.News()
 		wantsQueued := e.watch.WantsQueued(now())
 		e.mu.Unlock()
 		if late != told {
 			n.session.SetLate(late)
-			if told = late; late.Cause != "" {
-				n.Logger.Warn("this node is late beside its peers, and asks to step aside", "why", late.String())
-			}
+			told = late
+		}
+		if isNews {
+			n.Logger.Warn("this node is late beside its peers, and asks to step aside", "why", late.String())
 		}
 		n.flush()
 		if wantsQueued {
-			e.noteQueued(queued.Total())
+			e.noteCores(queued.Total(), footprint.Stolen())
 		}
 		timer.Reset(next - now())
 	}
 }
 
-func (e *echoes) noteQueued(total time.Duration) {
+func (e *echoes) noteCores(queued, stolen time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.watch.NoteQueued(now(), total)
+	e.watch.NoteQueued(now(), queued)
+	e.watch.NoteStolen(now(), stolen)
 }
 
 // meet finds the peers: the members of every chain that names this node.
