@@ -69,11 +69,29 @@ func (s *Scratch) Prepare(words [][]byte, user *acl.User, seed uint64) [][]byte 
 // Run appends the reply to the read that has been prepared, unless that is an error or is over so many bytes.
 func (s *Scratch) Run(state kv.Reader, clock kv.Clock, p Protocol, most int, out []byte) (_ []byte, ok bool) {
 	r, start := &s.request, len(out)
-	out = r.read(state, nil, clock, p, out)
+	if r.plain.spec.name == "mget" {
+		if out, ok = appendUntimed(out, r.plain.keys, state, p, start+most); ok {
+			return out, true
+		}
+	}
+	out = r.read(state, nil, clock, p, out[:start])
 	return out, r.execution.err == nil && out[start] != '-' && len(out)-start <= most
 }
 
-// Outgrown reports whether the last Run has stopped, since its reply was long.
+// appendUntimed is MGET with one look at each key. It declines at one that has had a deadline (E3), or once out has passed that end.
+func appendUntimed(out []byte, keys [][]byte, state kv.Reader, p Protocol, end int) (_ []byte, ok bool) {
+	out = AppendArray(out, len(keys))
+	for _, key := range keys {
+		h := parseHeader(state.Get(key, nil))
+		if h.timed || len(out)+len(h.body) > end {
+			return out, false
+		}
+		out = h.ifString().encode(out, p)
+	}
+	return out, len(out) <= end
+}
+
+// Outgrown reports whether a Run that has declined stopped because its reply was long.
 func (s *Scratch) Outgrown() bool { return s.request.execution.err == errSinkClosed }
 
 // SetSeed follows Parse, for a read that Run may have tried already.

@@ -26,11 +26,13 @@ func (x *execution) replaceString(key []byte, old header, value []byte) {
 func mget(x *execution, c call, p Protocol, out []byte) []byte {
 	out = AppendArray(out, len(c.keys))
 	for _, key := range c.keys {
-		h := x.header(key)
-		out = x.spill(bulkOrNull(h.body, h.keyType == typeString).encode(out, p))
+		out = x.spill(x.header(key).ifString().encode(out, p))
 	}
 	return out
 }
+
+// ifString is what MGET shows of a key.
+func (h header) ifString() result { return bulkOrNull(h.body, h.keyType == typeString) }
 
 func set(x *execution, c call) result {
 	var ifAbsent, ifPresent, returnOld bool

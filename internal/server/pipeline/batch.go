@@ -294,7 +294,7 @@ func (p *Pipeline) answerSeveral(b *Batch, r *request, terms *Terms, number uint
 	p.work += len(keys) / 4
 	switch {
 	case state.Err() != nil:
-	case b.scratch.Outgrown():
+	case !ok && b.scratch.Outgrown():
 		p.turnedBack = turnedBack{number, readLarge}
 	case state.Missed():
 		p.turnedBack = turnedBack{number, readDisk}
