@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"slices"
 	"sync"
 	"time"
@@ -78,6 +79,7 @@ func (n *node) afterSync(entries int) {
 func (r *rounds) afterSync(synced []upcoming, entries int, atOnce bool) {
 	r.mu.Lock()
 	r.untold = append(r.untold, synced...)
+	trc.Add(trc.Rec{K: trc.Synced, T0: trc.Now(), A: map[bool]int64{true: 1}[r.missed]})
 	waits := !r.stopped && r.loop.NoteWrites(entries)
 	if !waits || atOnce || r.missed { // After a missed exchange, the other members' keys are dirty already.
 		r.tellUntold()

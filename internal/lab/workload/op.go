@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"time"
 
 	"github.com/google/uuid"
@@ -63,6 +64,7 @@ type Op struct {
 	workload *Workload
 	lane     *lane
 	floor    floor
+	Written, Off int64
 	version  int32 // of the save that is written
 
 	due, sent, ended time.Duration // by Workload.now
@@ -89,6 +91,13 @@ func (op *Op) begin(w *Workload) {
 		op.ID = uuid.Must(uuid.NewV7()).String()
 	}
 	op.Player.begin(op)
+}
+
+func (op *Op) Trace(port, server int32, in int64) {
+	if !op.Kind.IsWrite() && op.lane.recorder != nil && op.due > op.lane.recorder.start && op.due%16 == 0 {
+		base := trc.Now() - int64(op.workload.now())
+		trc.Add(trc.Rec{K: trc.Op | server<<8, Port: port, T0: base + int64(op.due), T1: base + int64(op.sent), T2: op.Written, T3: trc.Now(), A: op.Off, B: in})
+	}
 }
 
 // SaveData returns the bytes that a WriteSave stores, in two parts. They must not be changed.

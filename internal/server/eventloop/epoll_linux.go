@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"cmp"
 	"context"
 	"errors"
@@ -256,6 +257,7 @@ type socket struct {
 	task     *Task
 	poller   *poller
 	serial   uint64
+	in, out int64
 
 	// Events are edge-triggered. A read that does not fill its buffer has taken all the input,
 	// so no second one is needed to find that out. There are two exceptions, which bring no further edge:
@@ -342,9 +344,18 @@ func (s *socket) transfer(call uintptr, p []byte) (int, error) {
 	if s.fd < 0 {
 		return 0, net.ErrClosed
 	}
+	t0 := trc.Now()
 	n, _, errno := unix.RawSyscall6(call, uintptr(s.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
 		return 0, errno
+	}
+	if port := int32(s.RemoteAddr().(*net.TCPAddr).Port); s.task.urgent {
+	} else if call == unix.SYS_RECVFROM {
+		s.in += int64(n)
+		trc.Add(trc.Rec{K: trc.Read, Port: port, T0: t0, A: s.in, B: int64(s.LocalAddr().(*net.TCPAddr).Port)})
+	} else {
+		s.out += int64(n)
+		trc.Add(trc.Rec{K: trc.Write, Port: port, T0: t0, T1: trc.Now(), A: s.out, B: int64(s.LocalAddr().(*net.TCPAddr).Port)})
 	}
 	return int(n), nil
 }

@@ -17,6 +17,7 @@
 package eventloop
 
 import (
+	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"context"
 	"runtime"
 	"slices"
@@ -201,6 +202,8 @@ func (l *Loop) pause(idle bool) {
 	p, rest, left := l.poller, l.coalescer.rest(l.now), l.untilDue()
 	keepCore := l.freeCores() >= spareCores
 	rests := idle && left > 0
+	t0, planned := trc.Now(), left
+	defer func() { trc.Add(trc.Rec{K: trc.Pause, T0: t0, T1: trc.Now(), A: int64(planned)}) }()
 	l.asleep = rests && rest <= 0
 	switch {
 	case p == nil && rests && left == never:
@@ -352,9 +355,25 @@ func (l *Loop) run(t *Task) role {
 	if wake != nil {
 		wake(l)
 	}
+	t0 := trc.Now()
 	run()
 	ended := time.Since(l.epoch)
+	class := int64(5)
+	switch {
+	case t == l.exchange:
+		class = 0
+	case t == l.beginSync:
+		class = 1
+	case t.urgent:
+		class = 2
+	case t.socket != nil && (t.writing.inRun > 0 || t.isW):
+		class, t.isW = 3, t.requests == t.writing.inRun
+	case t.socket != nil:
+		class = 4
+	}
+	t1 := trc.Now()
 	l.relock()
+	trc.Add(trc.Rec{K: trc.Run, T0: t0, T1: t1, A: class, B: int64(t.role), T2: int64(l.crew.size)})
 	l.now = max(l.now, ended)
 
 	as := t.role

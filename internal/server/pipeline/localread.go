@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"github.com/tallow-arcade/picket/internal/model/kv"
 	"github.com/tallow-arcade/picket/internal/model/view"
 	"github.com/tallow-arcade/picket/internal/protocol/chain"
@@ -9,6 +10,7 @@ import (
 // localRead is the state of a call that reads this node's replica.
 type localRead struct {
 	step     step
+	t0 int64
 	ticket   chain.Ticket
 	asOf     chain.Time // A dirty read must see all that had committed by then: see Pipeline.readsArrived.
 	outgrown bool       // Its last run has needed a stream.
@@ -25,5 +27,6 @@ func (c *call) Group() (kv.Group, bool) { return c.request.Group() }
 
 func (c *call) Ready(ticket chain.Ticket, err error) {
 	c.read.ticket = ticket
+	trc.Add(trc.Rec{K: trc.Dirty, T0: c.read.t0, T1: trc.Now()})
 	c.Done(err)
 }

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"sync"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -140,7 +141,7 @@ func (p *Pipeline) admit(c *call) {
 	if c != c.lane.First() && c.replica.TailStandsStill() && !p.conn.FromNode {
 		p.hot = c.lane
 	}
-	c.read.asOf = p.readsArrived
+	c.read.asOf, c.read.t0 = p.readsArrived, trc.Now()
 	p.conn.Counters.Awaited.Add(1)
 	c.replica.Await(c)
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -21,12 +22,29 @@ type socket struct {
 	out   encoder
 	in    decoder
 	held  []heldReply
+	c *counted
 	// wouldWait has the reads that were turned away after PICKET NOWAIT, and so have not ended.
 	wouldWait []*workload.Op
 
 	outages int32 // of its node, when it was opened
 	// onBreak runs before the operations fail, so that their next attempts avoid this socket.
 	onBreak func()
+}
+
+type counted struct {
+	net.Conn
+	in, out int64
+}
+
+func (c *counted) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.in += int64(n)
+	return n, err
+}
+
+func (c *counted) Write(p []byte) (int, error) {
+	c.out += int64(len(p))
+	return c.Conn.Write(p)
 }
 
 // heldReply is a write's reply from Redis, which counts only once WAIT has answered.
@@ -46,6 +64,8 @@ func (s *Store) connect(ctx context.Context, addr string) (*socket, error) {
 	near.ResetOnClose(raw)
 	unwatch := context.AfterFunc(ctx, func() { raw.Close() })
 	k := &socket{store: s, conn: raw, close: func() { unwatch(); raw.Close() }}
+	k.c = &counted{Conn: raw}
+	k.conn = k.c
 	if s.options.TLS != nil {
 		config := s.options.TLS.Clone()
 		if config.ServerName == "" {
@@ -94,6 +114,10 @@ func (k *socket) ask(words ...string) (tree, error) {
 func (k *socket) encode(ops []*workload.Op) {
 	for _, op := range ops {
 		k.out.op(op, k.store.isRedis())
+	}
+	now := trc.Now()
+	for _, op := range ops {
+		op.Written, op.Off = now, k.c.out+1
 	}
 	if k.waits(ops) {
 		k.out.wait(k.store.options.RedisReplicas, k.store.options.Timeout*3/4)
@@ -148,6 +172,7 @@ func (k *socket) receiveAndWait(ops []*workload.Op) error {
 
 func (k *socket) end(op *workload.Op, reply *workload.Reply, refusal string) {
 	if refusal == "" {
+		op.Trace(int32(k.c.LocalAddr().(*net.TCPAddr).Port), int32(k.c.RemoteAddr().(*net.TCPAddr).Port), k.c.in-int64(len(k.in.unread)))
 		op.Answer(reply)
 		return
 	}

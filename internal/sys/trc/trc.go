@@ -1,0 +1,58 @@
+// Package trc is a throw-away trace of where a read spends its time. Each process appends to a mapped file in $TRACE.
+package trc
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+)
+
+type Rec struct {
+	K, Port        int32
+	T0, T1, T2, T3 int64
+	A, B           int64
+}
+
+const (
+	Run = iota + 1
+	Read
+	Write
+	Pause
+	Dirty
+	Op
+	Synced
+)
+
+const most = 4 << 20
+
+var recs []Rec
+var next atomic.Int64
+
+func init() {
+	if dir := os.Getenv("TRACE"); dir != "" {
+		f, _ := os.Create(fmt.Sprint(dir, "/", os.Getpid()))
+		size := most * int(unsafe.Sizeof(Rec{}))
+		f.Truncate(int64(size))
+		b, _ := syscall.Mmap(int(f.Fd()), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+		recs = unsafe.Slice((*Rec)(unsafe.Pointer(&b[0])), most)
+	}
+}
+
+func Now() int64 { return time.Now().UnixNano() }
+
+func Add(r Rec) {
+	if i := next.Add(1) - 1; i < int64(len(recs)) {
+		recs[i] = r
+	}
+}
+
+func Knob(name string, usual int) int {
+	if v, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		return v
+	}
+	return usual
+}
