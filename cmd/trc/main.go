@@ -7,13 +7,14 @@ import (
 	"path/filepath"
 	"slices"
 	"sort"
+	"strconv"
 	"syscall"
 	"unsafe"
 
 	"github.com/tallow-arcade/picket/internal/sys/trc"
 )
 
-type node struct{ runs, pauses, dirty, synced []trc.Rec }
+type node struct{ runs, pauses, dirty, synced, cpu []trc.Rec }
 type conn struct {
 	n             *node
 	reads, writes []trc.Rec
@@ -32,7 +33,7 @@ func q(v []int64, ps ...float64) (s string) {
 func main() {
 	files, _ := filepath.Glob(os.Args[1] + "/*")
 	conns := map[[2]int32]*conn{}
-	var ops []trc.Rec
+	var ops, wops []trc.Rec
 	var nodes []*node
 	for _, name := range files {
 		f, _ := os.Open(name)
@@ -45,13 +46,19 @@ func main() {
 			}
 			switch r.K & 255 {
 			case trc.Op:
-				ops = append(ops, r)
+				if r.A < 0 {
+					wops = append(wops, r)
+				} else {
+					ops = append(ops, r)
+				}
 			case trc.Run:
 				n.runs = append(n.runs, r)
 			case trc.Pause:
 				n.pauses = append(n.pauses, r)
 			case trc.Dirty:
 				n.dirty = append(n.dirty, r)
+			case trc.CPU:
+				n.cpu = append(n.cpu, r)
 			case trc.Synced:
 				n.synced = append(n.synced, r)
 			default:
@@ -76,6 +83,57 @@ func main() {
 		from, to = min(from, o.T0), max(to, o.T0)
 	}
 	secs := float64(to-from) / 1e9
+	if len(os.Args) > 2 {
+		var took, own [trc.Variants][]int64
+		var spells [trc.Variants][]int64
+		bySpell := map[int64][]int64{}
+		for _, o := range ops {
+			if v := trc.VariantAt(o.T0); o.T0%trc.Spell > 15e6 {
+				took[v] = append(took[v], o.T3-o.T0)
+				bySpell[o.T0/trc.Spell] = append(bySpell[o.T0/trc.Spell], o.T3-o.T0)
+				if c := conns[[2]int32{o.Port, o.K >> 8}]; c != nil {
+					if j := sort.Search(len(c.writes), func(i int) bool { return c.writes[i].A >= o.B }); j < len(c.writes) {
+						own[v] = append(own[v], c.writes[j].T0-o.T2)
+					}
+				}
+			}
+		}
+		for s, l := range bySpell {
+			spells[s%trc.Variants] = append(spells[s%trc.Variants], l[len(l)*99/100])
+		}
+		var cpu, span, dirty, syncs, missed [trc.Variants]float64
+		for _, n := range nodes {
+			for i := 1; i < len(n.cpu); i++ {
+				if a, b := n.cpu[i-1], n.cpu[i]; a.T0 > from && b.T0 < to {
+					cpu[trc.VariantAt(a.T0)] += float64(b.A - a.A)
+					span[trc.VariantAt(a.T0)] += float64(b.T0 - a.T0)
+				}
+			}
+			for _, r := range n.dirty {
+				if r.T0 > from && r.T0 < to {
+					dirty[trc.VariantAt(r.T0)]++
+				}
+			}
+			for _, r := range n.synced {
+				if r.T0 > from && r.T0 < to {
+					syncs[trc.VariantAt(r.T0)]++
+					missed[trc.VariantAt(r.T0)] += float64(r.A)
+				}
+			}
+		}
+		var writes [trc.Variants][]int64
+		for _, o := range wops {
+			writes[trc.VariantAt(o.T0)] = append(writes[trc.VariantAt(o.T0)], o.T3-o.T0)
+		}
+		for v := range trc.Variants {
+			fmt.Printf("v%d reads %s spells' p99 %s server %s cores %.3f dirty %.0f missed %.2f writes %s\n", v, q(took[v], .5, .9, .99, .999), q(spells[v], .25, .5, .75), q(own[v], .5, .99), cpu[v]/span[v], dirty[v]/span[v]*1e9, missed[v]/syncs[v], q(writes[v], .5, .9))
+		}
+		if v, err := strconv.Atoi(os.Args[2]); err != nil {
+			return
+		} else {
+			ops = slices.DeleteFunc(ops, func(o trc.Rec) bool { return trc.VariantAt(o.T0) != v })
+		}
+	}
 	fmt.Println("band: total = lag+pipe+unread+served+back | in unread: exch sync link wconn rconn other pause | in served: same | phase of due")
 	for _, band := range [][2]float64{{.4, .6}, {.9, .95}, {.98, .995}} {
 		var part [6]float64

@@ -61,11 +61,11 @@ type Op struct {
 	ID                      string // a write's request ID
 	Node                    string // where the last attempt went; the Conn sets it
 
-	workload *Workload
-	lane     *lane
-	floor    floor
+	workload     *Workload
+	lane         *lane
+	floor        floor
 	Written, Off int64
-	version  int32 // of the save that is written
+	version      int32 // of the save that is written
 
 	due, sent, ended time.Duration // by Workload.now
 	retryAt          time.Duration
@@ -94,7 +94,10 @@ func (op *Op) begin(w *Workload) {
 }
 
 func (op *Op) Trace(port, server int32, in int64) {
-	if !op.Kind.IsWrite() && op.lane.recorder != nil && op.due > op.lane.recorder.start && op.due%16 == 0 {
+	if op.Kind.IsWrite() {
+		op.Off = -1
+	}
+	if op.lane.recorder != nil && op.due > op.lane.recorder.start && op.due%16 == 0 {
 		base := trc.Now() - int64(op.workload.now())
 		trc.Add(trc.Rec{K: trc.Op | server<<8, Port: port, T0: base + int64(op.due), T1: base + int64(op.sent), T2: op.Written, T3: trc.Now(), A: op.Off, B: in})
 	}

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"runtime"
 	"time"
 )
@@ -62,6 +63,14 @@ func (c *crew) resize(busy float64) {
 		c.size += (c.size + 1) / 2
 	} else {
 		c.size = enough
+	}
+	switch trc.V() {
+	case 4, 6:
+		c.size = max(c.size, 2)
+	case 5:
+		if busy < 0.97 {
+			c.size = 1
+		}
 	}
 	c.size = min(c.size, c.cores)
 }

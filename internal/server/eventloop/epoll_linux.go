@@ -1,10 +1,10 @@
 package eventloop
 
 import (
-	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"cmp"
 	"context"
 	"errors"
+	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"io"
 	"math"
 	"net"
@@ -257,7 +257,7 @@ type socket struct {
 	task     *Task
 	poller   *poller
 	serial   uint64
-	in, out int64
+	in, out  int64
 
 	// Events are edge-triggered. A read that does not fill its buffer has taken all the input,
 	// so no second one is needed to find that out. There are two exceptions, which bring no further edge:

@@ -17,8 +17,8 @@
 package eventloop
 
 import (
-	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"context"
+	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"runtime"
 	"slices"
 	"sync"

@@ -21,7 +21,7 @@ type Task struct {
 	requests int // in this run, while it was patient
 
 	writing writing
-	isW bool
+	isW     bool
 
 	// The loop's lock guards these.
 	run          func() // nil before Start and after End

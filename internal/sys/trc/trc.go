@@ -25,6 +25,7 @@ const (
 	Dirty
 	Op
 	Synced
+	CPU
 )
 
 const most = 4 << 20
@@ -55,4 +56,28 @@ func Knob(name string, usual int) int {
 		return v
 	}
 	return usual
+}
+
+// The variants take turns, by the time of day, so that all meet the same disk and host.
+const Spell, Variants = 310e6, 7
+
+var variant atomic.Int32
+
+func V() int32 { return variant.Load() }
+
+func VariantAt(t int64) int { return int(t / Spell % Variants) }
+
+func init() {
+	if os.Getenv("TRACE") == "" {
+		return
+	}
+	go func() {
+		for {
+			time.Sleep(time.Duration(Spell - Now()%Spell))
+			variant.Store(int32(VariantAt(Now())))
+			var u syscall.Rusage
+			syscall.Getrusage(0, &u)
+			Add(Rec{K: CPU, T0: Now(), A: u.Utime.Nano() + u.Stime.Nano()})
+		}
+	}()
 }

@@ -1,10 +1,10 @@
 package wire
 
 import (
-	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"context"
 	"crypto/tls"
 	"errors"
+	"github.com/tallow-arcade/picket/internal/sys/trc"
 	"net"
 	"os"
 	"strings"
@@ -22,7 +22,7 @@ type socket struct {
 	out   encoder
 	in    decoder
 	held  []heldReply
-	c *counted
+	c     *counted
 	// wouldWait has the reads that were turned away after PICKET NOWAIT, and so have not ended.
 	wouldWait []*workload.Op
 
