@@ -121,6 +121,19 @@ func main() {
 				}
 			}
 		}
+		gcs := map[int64]bool{}
+		for _, n := range nodes {
+			for i := 1; i < len(n.cpu); i++ {
+				if n.cpu[i].B > n.cpu[i-1].B {
+					gcs[n.cpu[i-1].T0/trc.Spell] = true
+				}
+			}
+		}
+		with := map[bool][]int64{}
+		for s, l := range bySpell {
+			with[gcs[s]] = append(with[gcs[s]], l[len(l)*99/100])
+		}
+		fmt.Println("spells with GC", len(with[true]), q(with[true], .25, .5, .75), "without", len(with[false]), q(with[false], .25, .5, .75))
 		var writes [trc.Variants][]int64
 		for _, o := range wops {
 			writes[trc.VariantAt(o.T0)] = append(writes[trc.VariantAt(o.T0)], o.T3-o.T0)

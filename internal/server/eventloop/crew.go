@@ -64,13 +64,8 @@ func (c *crew) resize(busy float64) {
 	} else {
 		c.size = enough
 	}
-	switch trc.V() {
-	case 4, 6:
+	if v := trc.V(); v >= 4 && busy > 0.5 {
 		c.size = max(c.size, 2)
-	case 5:
-		if busy < 0.97 {
-			c.size = 1
-		}
 	}
 	c.size = min(c.size, c.cores)
 }
@@ -80,6 +75,20 @@ func (c *crew) wantsAnother(now time.Duration, busy int, waiting time.Duration, 
 	worth, helpAt := worthAWake, c.helpAt
 	if patient && c.size <= smallCrew {
 		worth, helpAt = worthAWakeIfPatient, helpAt+helpAfterIfPatient-helpAfter
+		switch trc.V() {
+		case 2:
+			if busy == 1 && waiting >= 2*timeSlice {
+				return true
+			}
+		case 3:
+			if busy == 1 {
+				helpAt = c.helpAt + 2*timeSlice
+			}
+		case 4, 7:
+			worth = 2 * timeSlice
+		case 6:
+			worth = 100 * time.Microsecond
+		}
 	}
 	if now >= helpAt {
 		c.helpAt = now + 2*timeSlice

@@ -35,7 +35,7 @@ func (q *queues) push(t *Task) {
 		q.patient++
 	}
 	queue := &q.light
-	if v := trc.V(); t.heavy() || v >= 2 && v != 6 && t.writing.inARow >= writesInARow {
+	if t.heavy() {
 		queue = &q.heavy
 	} else if t.goesFirst() {
 		queue = &q.urgent
@@ -74,14 +74,14 @@ func (q *queues) charge(t *Task, took time.Duration) {
 	}
 	if t.goesFirst() {
 		q.urgentTime += took
-	} else if q.otherTime += took; trc.V() == 0 || trc.V() == 6 || q.light.first == nil || q.otherTime >= timeSlice || q.urgentTime < slice() {
+	} else if q.otherTime += took; trc.V() != 1 && trc.V() != 7 || q.light.first == nil || q.otherTime >= timeSlice || q.urgentTime < slice() {
 		q.urgentTime, q.otherTime = 0, 0
 	}
 	t.took, t.hurried = took, false
 }
 
 func slice() time.Duration {
-	if trc.V() == 3 {
+	if trc.V() == 33 {
 		return 60 * time.Microsecond
 	}
 	return timeSlice

@@ -4,6 +4,7 @@ package trc
 import (
 	"fmt"
 	"os"
+	"runtime/metrics"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -59,7 +60,7 @@ func Knob(name string, usual int) int {
 }
 
 // The variants take turns, by the time of day, so that all meet the same disk and host.
-const Spell, Variants = 310e6, 7
+const Spell, Variants = 210e6, 8
 
 var variant atomic.Int32
 
@@ -77,7 +78,9 @@ func init() {
 			variant.Store(int32(VariantAt(Now())))
 			var u syscall.Rusage
 			syscall.Getrusage(0, &u)
-			Add(Rec{K: CPU, T0: Now(), A: u.Utime.Nano() + u.Stime.Nano()})
+			gc := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+			metrics.Read(gc)
+			Add(Rec{B: int64(gc[0].Value.Uint64()), K: CPU, T0: Now(), A: u.Utime.Nano() + u.Stime.Nano()})
 		}
 	}()
 }
