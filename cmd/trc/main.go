@@ -99,7 +99,7 @@ func main() {
 			}
 		}
 		for s, l := range bySpell {
-			spells[s%trc.Variants] = append(spells[s%trc.Variants], l[len(l)*99/100])
+			spells[trc.VariantAt(s*trc.Spell)] = append(spells[trc.VariantAt(s*trc.Spell)], l[len(l)*99/100])
 		}
 		var cpu, span, dirty, syncs, missed [trc.Variants]float64
 		for _, n := range nodes {

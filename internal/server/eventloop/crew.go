@@ -64,8 +64,8 @@ func (c *crew) resize(busy float64) {
 	} else {
 		c.size = enough
 	}
-	if v := trc.V(); v >= 4 && busy > 0.5 {
-		c.size = max(c.size, 2)
+	if v := trc.V(); v == 5 && busy < 1.1 {
+		c.size = 1
 	}
 	c.size = min(c.size, c.cores)
 }
@@ -75,19 +75,13 @@ func (c *crew) wantsAnother(now time.Duration, busy int, waiting time.Duration, 
 	worth, helpAt := worthAWake, c.helpAt
 	if patient && c.size <= smallCrew {
 		worth, helpAt = worthAWakeIfPatient, helpAt+helpAfterIfPatient-helpAfter
-		switch trc.V() {
-		case 2:
-			if busy == 1 && waiting >= 2*timeSlice {
-				return true
-			}
-		case 3:
-			if busy == 1 {
-				helpAt = c.helpAt + 2*timeSlice
-			}
-		case 4, 7:
-			worth = 2 * timeSlice
-		case 6:
-			worth = 100 * time.Microsecond
+		const us = time.Microsecond
+		v := trc.V()
+		if v > 0 && busy == 1 && waiting >= [...]time.Duration{0, 500 * us, 350 * us, 250 * us, 350 * us, 350 * us}[v] {
+			return true
+		}
+		if v == 4 {
+			worth = 120 * us
 		}
 	}
 	if now >= helpAt {

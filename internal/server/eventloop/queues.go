@@ -1,9 +1,6 @@
 package eventloop
 
-import (
-	"github.com/tallow-arcade/picket/internal/sys/trc"
-	"time"
-)
+import "time"
 
 // queues holds the tasks that are ready. A task whose last run used a whole time slice is heavy, and
 // waits in a queue of its own. The two queues share the time equally, so a client that asks for
@@ -15,7 +12,6 @@ type queues struct {
 	light, heavy queue
 	lightTime    time.Duration // used since a heavy task last started
 	urgentTime   time.Duration // used since any other last ended
-	otherTime    time.Duration
 	work         time.Duration // what the tasks in all took when they last ran
 	impatient    int           // how many of the tasks serve a client that may be waiting for each reply
 	patient      int           // and how many one that may wait for the beat
@@ -51,7 +47,7 @@ func (q *queues) push(t *Task) {
 // pop needs a task in one of the queues.
 func (q *queues) pop() *Task {
 	queue := &q.light
-	if q.urgent.first != nil && q.urgentTime < slice() || q.light.first == nil && q.heavy.first == nil {
+	if q.urgent.first != nil && q.urgentTime < timeSlice || q.light.first == nil && q.heavy.first == nil {
 		queue = &q.urgent
 	} else if q.light.first == nil || q.heavy.first != nil && q.lightTime >= timeSlice {
 		queue, q.lightTime = &q.heavy, 0
@@ -74,17 +70,10 @@ func (q *queues) charge(t *Task, took time.Duration) {
 	}
 	if t.goesFirst() {
 		q.urgentTime += took
-	} else if q.otherTime += took; trc.V() != 1 && trc.V() != 7 || q.light.first == nil || q.otherTime >= timeSlice || q.urgentTime < slice() {
-		q.urgentTime, q.otherTime = 0, 0
+	} else {
+		q.urgentTime = 0
 	}
 	t.took, t.hurried = took, false
-}
-
-func slice() time.Duration {
-	if trc.V() == 33 {
-		return 60 * time.Microsecond
-	}
-	return timeSlice
 }
 
 func (t *Task) goesFirst() bool { return t.urgent || t.hurried }

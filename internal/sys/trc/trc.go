@@ -60,13 +60,15 @@ func Knob(name string, usual int) int {
 }
 
 // The variants take turns, by the time of day, so that all meet the same disk and host.
-const Spell, Variants = 210e6, 8
+const Spell, Variants = 160e6, 6
 
 var variant atomic.Int32
 
 func V() int32 { return variant.Load() }
 
-func VariantAt(t int64) int { return int(t / Spell % Variants) }
+func VariantAt(t int64) int {
+	return int((uint64(t/Spell) + uint64(t/Spell/Variants)*0x9E3779B97F4A7C15>>40) % Variants)
+}
 
 func init() {
 	if os.Getenv("TRACE") == "" {
