@@ -1,6 +1,6 @@
 # Reads queue for seconds at a node that has stepped aside
 
-**Fixed** for the Go client and `picket bench --read-from near`. The narrow window that made the queue remains.
+**Fixed** for the Go client and `picket bench --read-from near`. From format 11, [the window](#a-wider-window) that made the queue is wider for every client.
 
 - **Found by** the peak on 21 machines.
 - **How it showed.** Five times a node stepped aside, and each time the reads that were sent to it waited 1 to 2.3 s, with no error. Writes took at most 0.5 s.
@@ -26,11 +26,14 @@ and for the peak's rate. Each figure is the slowest read of one stall, in ms. No
 
 The last column shows that the window is what made the queue. In two stalls the old Go client felt nothing at all, probably since it reads from only eight of nine nodes. The fix has not run on real machines.
 
-## What is left
+## A wider window
 
-A client that sends a node many reads of chains that it does not hold still gets about 60 in each round trip, on each connection.
-To widen the share would let one connection take all the queues' memory. The better way is for a read to start with little room and ask for more, as a write does.
-But the serving node answers clean reads without a look at their credit, and so does e1856781, so the bound on memory would be lost until both ends had changed.
+To widen the share would let one connection take all the queues' memory. So once half of its share is taken, a forwarded read brings 1 KiB of credit, and four times the mean of the latest replies.
+The serving node throws a larger reply away, asks for twice its size, and runs the read again. The share's last quarter is kept for those. A shallow pipeline is served as before.
+
+`TestHundredsOfReadsAreForwardedAtOnceIfEveryNodeHeedsTheirCredit` has all of 400 reads under way at once, where format 10 has at most 64. The most is about 1,400 (reasoned). The stall above was not timed again.
+
+e1856781 answers clean reads without a look at their credit, so this waits for format 11. Replies that average over 16 KiB gain nothing, and a first deep burst of them is run twice or more.
 
 ## The node that left three times
 

@@ -1,0 +1,58 @@
+# Where the slowest reads spend their time
+
+**The decision.** A loop that is half busy calls a helper as soon as 0.25 ms of patient work waits. That takes 0.5 to 0.8 ms off the reads' p99 at the peak, **and costs about 5% more CPU.**
+No mend without that cost was found.
+
+## The problem
+
+At the peak the reads' p99 was 4.9 to 5.5 ms, against 4.2 to 4.7 for `e1856781` and a limit of 5. [Switching steps off](new-core.md#after-the-second-pass-measured) found nothing, since runs differed more than variants did.
+
+## The trace (measured)
+
+Every process noted its tasks, pauses and sockets' offsets in a mapped file, and the generator noted one read in 16. That is `bench/trace` in a1787ac1.
+All runs here were on a virtual machine of 32 cores that ran nothing else. Every ledger was correct. These six had 100,000 players, lasted 7 s, and waited 0.2 to 2.5 s for the host. Their p99s were 4.55, 4.92, 4.72, 4.17, 5.50 and 4.51 ms.
+
+| Mean ms | The median read | Reads from p98 to p99.5 |
+|---|--:|--:|
+| In the generator, before it is sent | 0.6 | 1.3 to 1.5 |
+| **Unread in the node's socket** | 0.53 | **1.6 to 1.9** |
+| In the node, which includes waiting behind a dirty read | 0.09 | 0.5 to 1.5 |
+| On its way back through the generator | 0.23 | 0.5 to 0.7 |
+
+While a slow read lay unread, the loop spent 0.5 to 1.0 ms on links, 0.3 to 0.4 on writes and 0.4 to 0.6 on other reads. It rested for only 0.2.
+
+**The cause.** The loop is 0.7 to 0.8 busy on average, but about 1.0 in the first 2 ms of each round, which have the writes, the exchange and the applying. Its crew has two workers only above 0.8, so it kept falling to one,
+and a lone worker got help only after 4 ms without a break. So making the loop cheaper had raised the p99, and no single step was to blame (reasoned: the old build was not traced).
+
+Dirty reads were 800 to 1,300 a second for each node, and waited 0.3 ms, with a p99 of 1.8 to 3.2. Spells with a collection had a p99 0.6 to 0.8 ms higher, but were 1 in 15 to 22.
+
+## The options (measured)
+
+The variants took turns *within one run* of 65 or 70 s, every 0.16 to 0.31 s, so all met the same disk and host. Each cell is the p99 of the median spell in ms, and a node's cores. A whole run's p99 is higher, since stalls decide it.
+
+| | c80199eb | 3c9691e9 | edac37aa |
+|---|---|---|---|
+| Players; waited for the host | 300,000; 84 s | 150,000; 16 s | 150,000; 28 s |
+| As it was | 4.71, 1.28 | 4.24, 1.15 | 4.51, 1.16 |
+| Clients get a whole slice after the links have had one | 4.54, 1.31 | 4.13, 1.21 | |
+| And writers go last | 4.66, 1.32 | | |
+| And the links' slice is 60 µs | 4.42, 1.39 | | |
+| One worker until it is 0.97 busy | 5.39, 1.25 | | |
+| Help after 1 ms without a break | | 3.93, 1.18 | |
+| Always a crew of two | 4.39, 1.34 | 3.67, 1.23 | |
+| And its helper comes for 0.1 ms of work | | 3.61, 1.23 | |
+| A helper for 0.5 ms of work, whatever the crew | | 3.86, 1.18 | 4.02, 1.23 |
+| For 0.35 ms | | | 3.97, 1.23 |
+| **For 0.25 ms** | | | **3.71, 1.22** |
+
+In the last run the disk stalled for up to 0.4 s. The p99s of all its spells together were 7.0 as it was, and 5.5, 5.5 and **7.5** for the last three rows, by where the stalls fell.
+
+**My wrong guess** was that the order of tasks would mend it for nothing. Reads that pass the links keep the keys dirty for longer: dirty reads rose by 30 to 55%, and the wait only moved from the socket into the node.
+
+The kept rule holds only above half a core, and with four cores or more, so lighter loads pay nothing (reasoned).
+
+## What stands in the way
+
+- About half of a slow read's time is in the generator, which shares the machine.
+- A disk that stalls for tens of ms still takes the reads past 5 ms, through the burst that follows.
+- The 5% comes back only once a round's first half fits one thread: a round's links take 1 ms, and its writes 0.6.
