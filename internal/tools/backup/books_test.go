@@ -256,9 +256,10 @@ func TestTheBooksLeaveOutErasedPlayersAndRefuseWhatTheyLack(t *testing.T) {
 	}
 
 	// The later erasure is in a lost file, behind a lost cut, or may be in a cut that nothing counts.
-	cuts, _ := filepath.Glob(filepath.Join(dir, "cuts/*"))
-	for _, lost := range [][]string{slices.DeleteFunc(slices.Clone(earlier), func(name string) bool { return slices.Contains(within, name) }),
-		cuts[len(cuts)-1:], {filepath.Join(dir, "count")}} {
+	cuts, _ := filepath.Glob(filepath.Join(dir, "cuts/[0-9]*.json"))
+	later, _ := filepath.Glob(filepath.Join(dir, "changes/*/*"))
+	later = slices.DeleteFunc(later, func(name string) bool { return slices.Contains(within, name) })
+	for _, lost := range [][]string{later, {cuts[len(cuts)-2]}, {filepath.Join(dir, "count")}} { // A stop may leave the last cut uncounted.
 		aside := t.TempDir()
 		for i, name := range lost {
 			must(t, os.Rename(name, filepath.Join(aside, fmt.Sprint(i))))
