@@ -149,7 +149,7 @@ func TestALogThatHasGivenWayRemembersItsFloor(t *testing.T) { // C8
 	log := writesIn(1, 1, 1, 1)
 	s := withSpoiltLog(t, log, 0, 2)
 	must(t, s.tryMend(forgetful{group{storeWith(t, log[:3])}}))
-	again := open(t, testOptions(s.opts.FS.(quickGrowth).FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})))
+	again := open(t, testOptions(s.shrinking.FS.(quickGrowth).FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})))
 	defer again.Close()
 	for _, c := range []*Chain{s.Chain(1), again.Chain(1)} {
 		if c.Tip() != log[0].Position || c.Scar() != (lineage.Scar{Reach: log[3].Position, Floor: log[2].Position}) {

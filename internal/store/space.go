@@ -86,6 +86,15 @@ func (s *Store) OutOfRoom() bool { return s.space.outOfRoom.Load() }
 // Space returns the room on the disk, as of at most a second ago. It never waits.
 func (s *Store) Space() Space { return *s.space.last.Load() }
 
+// mostShrinkingFiles is about what one large compaction removes.
+const mostShrinkingFiles = 128
+
+// hasAmpleRoom reports whether the room of removed files can wait for some seconds. It cannot before the disk has been measured.
+func (s *Store) hasAmpleRoom() bool {
+	space := s.space.last.Load()
+	return space != nil && space.Free > 2*space.Reserve
+}
+
 // noteLogged looks at the disk after every megabyte of log, since a small one can fill within a second.
 func (s *Store) noteLogged(bytes int) {
 	s.space.everLogged.Add(int64(bytes))

@@ -108,6 +108,7 @@ type Store struct {
 
 	flushingAtPace sync.Mutex // see Chain.FlushAtPace
 	lock           io.Closer
+	shrinking      *disk.ShrinkingFS // is opts.FS
 	log            *wal.Log
 	engine         *engine.Engine
 	blobs          *blob.Store
@@ -171,6 +172,8 @@ func Open(opts Options) (*Store, error) {
 	if s.lock, err = lockFolder(s.opts); err != nil {
 		return nil, err
 	}
+	s.shrinking = disk.NewShrinkingFS(s.opts.FS, min(footprint.OpenFiles().Blobs/8, mostShrinkingFiles), s.hasAmpleRoom)
+	s.opts.FS = s.shrinking
 	if err := s.open(); err != nil {
 		s.closeParts()
 		return nil, s.explain(err)
@@ -342,6 +345,7 @@ func (s *Store) closeParts() (err error) {
 	if s.small != nil {
 		err = errors.Join(err, s.small.Close())
 	}
+	s.shrinking.Close()
 	return errors.Join(err, s.lock.Close())
 }
 
