@@ -45,11 +45,20 @@ func (l *Loop) NoteWrites(entries int) (inRounds bool) {
 	defer l.mu.Unlock()
 	before := l.pace.InRounds()
 	l.setTimeOfDay()
-	inRounds = l.pace.NoteWrites(l.dayAtEpoch+time.Since(l.epoch), entries)
+	now := l.dayAtEpoch + time.Since(l.epoch)
+	l.pace.NoteSync(now)
+	inRounds = l.pace.NoteWrites(now, entries)
 	if inRounds && !before {
 		l.interrupt() // The leader may be waiting with no time limit.
 	}
 	return inRounds
+}
+
+// NoteHop is pace.Schedule.NoteHop.
+func (l *Loop) NoteHop(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pace.NoteHop(took)
 }
 
 // setTimeOfDay follows any step of the system's clock.
