@@ -68,7 +68,7 @@ The hosts differed more than the builds. In each pair, the build whose worst nod
 | Half the reads' p99 | **Missed:** 0.92, 1.21 and 0.83 |
 | No write over 1.5 s | Met, with 0.49 s, and 0.77 among the faults. But the old build met it too |
 
-We did not find why the new build writes 42% more bytes to its disks.
+The new build's 42% more bytes were [zeros for new segments, a debt of its loading](writing-a-save-once.md#the-debt-of-a-load).
 
 ## Where the new build's time goes
 

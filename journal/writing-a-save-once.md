@@ -36,7 +36,7 @@ A purge first empties the log's free files, and until it ends the log neither ta
 
 - **The rest of a shared segment is garbage from the start.** With few saves, sweeps would copy them out at once. Hence two thirds; the main job has 80%.
 - **A new segment costs its zeros,** 1.05, which is more than the copy that it saves. So a store that only grows goes on as before, with large and full files. It shares as much as sweeps have freed.
-- **A flood gets no zeros,** and so shares from its first seconds.
+- **A flood gets no zeros,** and so shares from its first seconds, if [15/16 of it are values](#the-debt-of-a-load).
 - **Segments are small,** so there may be only 4,096 blob files, or 128 GB of shared ones. A node with more young saves than that shares only a part.
 
 ## Measured
@@ -94,10 +94,41 @@ After a purge and a power cut, an erased player was only in the feed's files, un
 
 Of 27 faults made by hand, 13 passed the tests of sharing, among them a missing sync of either folder. Twelve now fail one. The last is a check of sizes in `Locate` that the contract of `Apply` makes needless.
 
+## The debt of a load
+
+[On 21 machines](twenty-one-machines.md) the build with sharing wrote 42% more than `e1856781`. One node took such a node's share here: 47,600 players (2.26 GB of saves), and then 5,950 writes a second.
+It is one run of each on the real disk. "In all" is `/proc/PID/io`, and the parts are the sizes of new files.
+
+| | `e1856781` | Every flood is shared (`eba6c2f8`) | **Only one with little garbage** |
+|---|--:|--:|--:|
+| Loading: GB written in all | 6.48 | 3.18 | 5.40 |
+| The folder then, GB | 3.62 | 2.88 | 3.63 |
+| Garbage in its blob files | None | **15%** | None |
+| The next 30 to 60 s: MB/s in all | 15.9 | **24.6** | 17.7 |
+| Of that, the log's frames | 8 | 8.6 | 8.3 |
+| **Zeros for new segments** | 0 | **8.6** | 0 |
+| The values' second copy | 6.2 | 5.9 | 6.2 |
+| The feed; tables; the rest | 1.0; 0; 0 | 1.0; 0.4; 0.5 | 0.9; 0.7; 0.5 |
+
+**The cause was zeros.** The load was a flood, so all of the log's 1 GiB had become blob files. None could be recycled, no sweep had freed any, and so each next segment was made of zeros, and was not shared.
+At that rate a lap of the log takes 130 s, and the runs took 100. There were not more or smaller syncs: the frames took the same bytes. The last column's 11% more are a flush of the tables, of which the old build's 40 s had none, and the files of request IDs.
+
+The debt is paid once, and is less than the load had saved. **The garbage was the worse fault.** A load overwrites nothing, so its garbage stays until the disk fills. Sweeps must then copy six bytes to free one, beside the clients' traffic (reasoned).
+
+| Option | |
+|---|---|
+| Share each segment that has cost its zeros | A store that only grows would write a tenth more for good, and keep the garbage (reasoned) |
+| Share a flood while the disk is nearly empty | Keeps the quick load, and also the debt, and some garbage (reasoned) |
+| **Share a flood only if 15/16 of it are values** | Built. **It gives up most of the gain in loading players,** whose share is 86% |
+
+A flood of saves of 100 KB is still shared, and still leaves the debt: its next 40 s wrote 83 MB/s in place of 51.
+
+At a whole node's 25,000 writes a second, with 50,000 players and the default feed, the last three minutes of five wrote 57 MB/s: the log 31, moves 16.5, the feed 3.7, tables 2.6, and request IDs and lists 2.7.
+That is 1.85 for each byte of the log, and the folder was 5.4 GB, or about twice its live data. **So both aims are still missed.**
+
 ## What stands in the way
 
-- **A flood leaves a debt.** Its shared segments cannot be recycled, and no sweep has freed files yet, so for one lap of the log each is replaced with zeros. After the benchmark's loading that is
-  about 30 s at up to a half more bytes than without sharing. A short run measures just that.
+- **A flood of large saves [leaves a debt](#the-debt-of-a-load)** of one lap of zeros.
 - **A feed that is many times the log** keeps its links too long for any file to be reused. Segments then cost their zeros, which is about a tenth more than without sharing (reasoned).
 - **Moves are 0.53.** Moved values now have files to themselves, which [gains nothing](fewer-bytes.md#sweeps-are-not-the-lever) when every player is active. With no moves the figure would be 1.55.
   Less garbage means more moves, so the two aims pull apart: files of 1.4 times their live bytes would about double them (reasoned). Only punching holes escapes that.
