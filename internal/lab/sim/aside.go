@@ -34,6 +34,7 @@ var asideScenes = []func(*world){
 	(*world).stallOneDisk, (*world).stallAgainAndAgain, (*world).slowAllAlike, (*world).slowOneDisk, (*world).slowOneNode,
 	(*world).pauseOneNode, (*world).stallAtTheFloor, (*world).slowThreeDisks, (*world).loseMajorityWithANodeAside,
 	(*world).stallAmidFaults, (*world).stallAmidMoves, (*world).stallInRegions, (*world).stallAHeadThatIsAhead,
+	(*world).stayLate, (*world).stealCores,
 }
 
 func (w *world) steppingAside() {
@@ -205,6 +206,77 @@ func (w *world) slowOneNode() {
 	w.ail(sick, ailment{awaitsCore: 400 * ms}) // It has less to do.
 	w.checkStaysOut(sick, 6*time.Second)
 	w.ail(sick, ailment{})
+	w.checkMending()
+}
+
+// stayLate has what passes for a cure: peers that are slowed by copies, peers that are not heard, and a lack of work.
+func (w *world) stayLate() {
+	sick := oneOf(w, w.bootQuiet(5)...)
+	staysLate := func(though string) {
+		if w.runUntil(4*time.Second, func() bool { return w.echoing.lateness(sick).Cause == "" }) {
+			w.fail(TermServed, "%v calls itself quick, since %s", sick, though)
+		}
+	}
+	staysQuarantined := func(span time.Duration) {
+		w.ail(sick, ailment{})
+		w.runUntil(5*time.Second, func() bool { return w.echoing.lateness(sick).Cause == "" })
+		if w.runUntil(span, func() bool { return !w.manager.state.Standings[sick.info.Name].Quarantined }) {
+			w.fail(TermServed, "%v was released within %v of its cure", sick, span)
+		}
+		w.checkMending()
+	}
+	w.ail(sick, ailment{linksTake: 20 * ms}) // Its answers are the first sign that it is starved.
+	w.checkStepsAside(sick, 3*time.Second)
+	w.ail(sick, ailment{linksTake: 20 * ms, awaitsCore: 2 * time.Second})
+	w.run(3 * time.Second)
+	w.ail(sick, ailment{usesCore: -90 * ms, awaitsCore: 80 * ms})
+	staysLate("it is idle")
+	staysQuarantined(2500 * ms)
+
+	w.ail(sick, ailment{linksTake: 20 * ms})
+	w.checkStepsAside(sick, 3*time.Second)
+	for _, n := range w.nodes {
+		w.ail(n, ailment{linksTake: max(w.echoing.ailments[n].linksTake, 8*ms)})
+	}
+	staysLate("its peers are busy")
+	clear(w.echoing.ailments)
+	w.ail(sick, ailment{linksTake: 20 * ms})
+	w.network.cuts = []*cut{{from: set(w.nodes), to: set([]*node{sick})}}
+	staysLate("it hears no peer")
+	w.network.cuts = nil
+	w.run(9 * time.Second) // Its grace ends.
+	staysQuarantined(12 * time.Second)
+}
+
+// stealCores has hypervisors take cores: from all nodes, from one for a moment, and then from two for long.
+func (w *world) stealCores() {
+	members := w.bootQuiet(9)
+	before, first, second, robbed := w.views(), members[0], members[1], ailment{losesCores: 650 * ms}
+	for _, n := range w.nodes {
+		w.ail(n, robbed)
+	}
+	w.run(11 * time.Second)
+	clear(w.echoing.ailments)
+	w.run(10 * time.Second)
+	w.ail(first, robbed)
+	w.run(6 * time.Second)
+	w.ail(first, ailment{losesCores: robbed.losesCores, stalledUntil: w.now + 70*ms})
+	if w.runUntil(time.Second, func() bool { return w.echoing.lateness(first).Cause != "" }) || w.views() != before {
+		w.fail(AlikeStay, "%v says %+v, and there were %d views", first, w.echoing.lateness(first), w.views()-before)
+	}
+	w.ail(second, robbed)
+	w.checkStepsAside(first, 3*time.Second)
+	w.ail(first, ailment{losesCores: 400 * ms})
+	w.run(10 * time.Second)
+	if standings := w.manager.state.Standings; w.echoing.lateness(second).Cause == "" || standings[second.info.Name].Quarantined {
+		w.fail(FloorKept, "%v says %+v: %+v", second, w.echoing.lateness(second), standings)
+	}
+	if w.isMember(first) || w.echoing.lateness(first).Cause == "" {
+		w.fail(TermServed, "%v still loses 40%% of its time, and calls itself quick", first)
+	}
+	w.ail(second, ailment{losesCores: robbed.losesCores, stalledUntil: w.now + 2*time.Second})
+	w.checkStepsAside(second, time.Second)
+	clear(w.echoing.ailments)
 	w.checkMending()
 }
 
