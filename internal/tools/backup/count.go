@@ -94,6 +94,9 @@ func (s *storage) expectCount(ctx context.Context, m *Manifest, cuts, nextRound 
 		}
 	}
 	counted, err := s.counted(ctx, "")
+	if err == nil && counted < 0 { // A listing can miss both counts while a running archive replaces one.
+		counted, err = s.counted(ctx, "")
+	}
 	if err == nil && counted < 0 && cuts == 0 && !m.Archived {
 		return fmt.Errorf("%w; or else it is whole, if an earlier release archived it and never made a cut", errUncounted)
 	} else if err == nil && counted < 0 {
