@@ -147,6 +147,42 @@ Meanwhile the worst second's p99 was 112 ms for reads and 238 for writes. When i
 **Reasoned, and not tried.** A resting peer answers with the figures that it last had. In a cell of over a dozen nodes with one chain at work, a crowded machine could so look like starved members.
 A client port in the ephemeral range can be taken while the store opens, and the node then stops with that error. Also not tried: a cgroup's quota, and TLS.
 
+## A return needs evidence
+
+On [21 machines](twenty-one-machines.md#with-faults) a node with a slow link came back after 17 s, still late. So did the starved node above, on one machine.
+Both times that is the grace of 15 s, a second for the first copies, and the term of 1 s.
+
+**The first guess** was that new and unheard peers left the node with no yardstick, which it took for a cure. It did take that for a cure. But six nodes that all know each other show the same 17 s.
+What both runs share is that the copies slow the peers, and so raise the limit (reasoned). The simulator's scene `stayLate` stages both, and idleness too.
+
+| Option | Verdict |
+|---|---|
+| Keep the verdict while there is no yardstick | Not enough, and a node that has lost all its peers would stay late for good |
+| Judge for good by the peers as they first were | A node whose peers have all become as slow would never return |
+| **Cured once it is well within the limit that it first broke, or once nothing has upheld the verdict for 20 s** | Chosen |
+| Terms that grow fourfold | The third stall would outlast the grace, and cost a copy of every chain |
+| **A term of 3 s for all but a stall, and of 15 s once the node is being replaced** | Chosen. The second also covers a disk that is only ever late by many short stalls |
+
+| Six nodes on three cores, 15,000 operations a second; one is moved to a core with eight busy loops. One run each | Out after | Then |
+|---|--:|---|
+| Before | 26 s | Back after 17 s, still starved |
+| With the rules above | 6 s, for slow answers | **Back after 5 s, still starved,** since a learner answers sooner. It then stayed in |
+| And a node that lacks cores while it is late must also be cured of that | 2 s | Out for the 44 s that it was starved |
+| The same again | 7 s | Out for the 21 s that it was starved, and back 17 s after its cure |
+
+So the time to leave still varies widely on these cores, where the peers wait 0.2 to 0.4 s a second and the limit is near what the starved node waits.
+The price of the longer terms: in the drill `late`, all is well 4.4 s after a cure, of which 2 s are new.
+
+## Stolen cores
+
+On 21 machines, the writes' p99 went with the share that the hypervisor took from the worst node. Two nodes lost about 60% for a minute each. But some node had lost over half in 122 of 264 spans of 2 s,
+and every departure and return was felt. So the rule is narrow. **Its figures are reasoned from that run, and it has run only in the simulator.**
+
+- A node is late once it has lost half of its machine's time over 10 s, and three times what its slower peers have. It is cured below two thirds of that.
+- It reads the whole machine's count, so the nodes of one machine never stand out. A peer that has rested says that it loses everything, so an old figure accuses nobody.
+- It leaves only if no other node of its cell is aside, and at most one in 100 of the cluster's, plus one. The cell's second place is kept for a sick disk.
+- Three of that run's five departures were for stalls of 29 to 52 ms on such machines, which cost less than the change of view. A machine that loses half of its time more than its peers' is now allowed 100 ms more for a sync.
+
 ## Measured, and left alone
 
 | One run of 50,000 operations a second, the median second's p99 in ms | Reads | Writes |
@@ -161,6 +197,8 @@ Neither node steps aside, and neither needs to: [lost packets](lost-packets.md) 
 - **Three sick disks of nine within 16 s count as noise,** and later stalls of that length are then waited out.
 - **The old limits for slow disks and late answers stay** (`diskWatch`, and M6's complaints). They alone serve format 10, chains of three, and a node that is late from its own work.
   They are also what makes the simulator's main story remove a member that still answers. To delete them, first give every story echoes.
+- **A node that returns is the tail of all its chains** for a minute (A8). The view that admits it could move the old tail behind it, but the chain would then have one proven member fewer until that view opens,
+  and V2's exception for a moved member assumes that all before it are proven. That was not built.
 - **A replacement is felt.** As 50 copies began and joined on these cores, the slowest write took 0.4 to 0.6 s.
 - **A map that changes the stored summary waits for the disk** (M5). That is one in 10,000, or a change of the settings, the nodes or the slots. Views still reach the node from its mates (V3).
 - **The Go client gives up a connection** that has been silent for 300 ms, if its node is in no chain. That includes a node that is aside. Such a node answers its kept replies
