@@ -56,6 +56,10 @@ func TestAFetchAtOnceNeverCachesAnOldValue(t *testing.T) {
 	} else if fetched && (s.misses(1, inGroup(0, 0)) || s.misses(1, inGroup(0, 1)) || !s.misses(1, inGroup(1, 0))) {
 		t.Error("it did not fetch just its group")
 	}
+	made := entry(2, kv.Op{Kind: kv.Clear, Key: []byte(inGroup(0, "new"))}, put(inGroup(0, "new"), "", []byte("paid")))
+	if s.commit(1, made); fetch(inGroup(0, "new")) {
+		t.Error("it fetched for a key that only the changes have")
+	}
 
 	var stop atomic.Bool
 	var fetcher sync.WaitGroup
@@ -66,7 +70,7 @@ func TestAFetchAtOnceNeverCachesAnOldValue(t *testing.T) {
 			fetch(inGroup(random.IntN(groups), random.IntN(keys)))
 		}
 	})
-	want, seq, random := stateAfter([]kv.Entry{first}), view.Seq(1), rand.New(rand.NewPCG(1, 2))
+	want, seq, random := stateAfter([]kv.Entry{first, made}), view.Seq(2), rand.New(rand.NewPCG(1, 2))
 	for step := range 600 {
 		key := inGroup(random.IntN(groups), random.IntN(keys))
 		switch random.IntN(12) {

@@ -258,8 +258,11 @@ func (c *Chain) FetchAtOnce(keys [][]byte) bool {
 		return false
 	}
 	c.mu.Lock()
-	epoch := c.epoch
+	epoch, changed := c.epoch, c.active.has(keys[at]) || c.isFrozen(keys[at])
 	c.mu.Unlock()
+	if changed { // Its changes may be all of it, and then each read would fetch its group in vain.
+		return false
+	}
 	f.read(g, func(g kv.Group, yield func([]byte, record.Record) bool) bool {
 		return c.store.engine.GroupAtOnce(c.id, g, yield)
 	})
