@@ -1,7 +1,7 @@
 # A cold player: one fetch, by a directory, on a share of the cores
 
 **Decision.** A miss goes from a directory in memory straight to its block. Only the head fetches a newcomer. Misses compute on a third of the cores,
-and less while others want them. A read that a slow disk would serve goes to another member.
+and [a crowd's are paced](#the-crowd-is-paced). A read that a slow disk would serve goes to another member.
 
 Every figure is from three cores of a machine whose other 29 were busy, with a load average of 30 to 80. The same build's figures differ by a factor of two from one minute to the next,
 so compare only within a row. "Old" is `e1856781` with the bug fixes that followed it. The tables were in memory throughout: **no run read a real disk.**
@@ -115,6 +115,59 @@ One run each, with the nodes on two cores of a machine whose load average was ab
 | Active players' late reads and writes, beside 4,000 logins a second | 5% | **Missed:** 63% and 62%, at 3,056 logins | 0.1% and none |
 
 Five nodes shared those two cores in the last row, and each may run one reader. So a third of the cores was no bound there.
+
+## A second pass
+
+Four cores of a busy machine, and one run of each unless it says otherwise. "Before" is `eba6c2f8`.
+
+### The crowd is paced
+
+A share of the cores bounds nothing when processes share them, and a crowd's replies and hops cost as much as its fetches. So `pipeline/crowd.go` limits how many of its misses start,
+and the connections' bounded queues slow the rest. The crowd is the connections on which over one request in 16 misses.
+
+- It always gets one miss for 32 requests of the others, so that a node which is late for other reasons does not starve its cold players.
+- Beyond that its rate falls by a quarter whenever a timer of 2 ms fires 2 ms late, and otherwise grows. A node with few other requests sets no limit.
+- While there is a crowd, another connection's rare miss is fetched at home. At the head it would queue with the crowd.
+
+Five nodes had two cores, 1,000 active players at 30,000 operations a second, and an offer of 4,000 logins a second:
+
+| | Logins a second | Active players' reads late | Writes late |
+|---|--:|--:|--:|
+| Before | 3,592 | 51% | 40% |
+| Paced, with the fetch below | 975 | 0.26% | 0.05% |
+
+**The crowd pays for it.** In another run it got about 450 logins a second, and the nodes used only 1.6 cores. One node with CPU to spare served all of 6,000 a second beside 20,000 other operations.
+
+### The event loop fetches what the page cache has
+
+It goes by the directory alone, with no disk reader, no call for each read and no iterator of Pebble's. One node had 150,000 players, a cache of 16 MiB and 10,000 logins a second,
+and was restarted on the same folder with each build. Each cell is three spells of a second, in µs a login.
+
+| | On ext4 | On tmpfs |
+|---|---|---|
+| Before | 106, 107, 106 | 142, 132, 121 (just loaded) |
+| **Fetch in the loop, after the general path has missed** | 60, 61, 61 | 78, 80, 78 |
+| And straight from the batch | 57, 60, 59 | |
+| The same, just loaded and not restarted | 117, 117, 120 | |
+
+- **The aim of 50 µs is still missed.** Caching four items is 33% of what is left, and evicting four others is over half of that. The directory and the read are 18%, and the socket 9%. One item for a player is the next step.
+- **Just after a load there was no gain:** the old build took 106 to 117 µs then. I did not profile that. Groups that have not been flushed are left to Pebble, and compactions may still run (reasoned).
+- A block that is not in the page cache gains nothing, and costs one more look at the directory. That was not measured.
+- tmpfs cannot be asked not to wait, so its reads go through Go's scheduler, whose monitor thread took 7%.
+- My first version fetched for each read of a key that only the changes have: 1.2 fetches a login. It also told the measure of the disk's promptness of every quick try, which would have hidden a disk that hangs.
+
+### The four cases
+
+These are of the build before that mend of the 1.2 fetches.
+
+| | Goal | Verdict |
+|---|---|---|
+| Fetches for a login, with reads to any member | 1.5 | Held: 0.9 |
+| A login's CPU among a million players, just loaded, on tmpfs | Four times a warm one's | **Missed:** 93 µs against 16. Before, 156 |
+| Active players' late requests beside a crowd | 5% | Held: 0.26% |
+| A flood of saves | No write waits for over 1 s | **Not run.** It needs 25 GB and the whole of a disk, which other work was using |
+
+Their controls were not run.
 
 ## What is left
 

@@ -82,3 +82,25 @@ A lone read is also answered about 80 µs later, since its fetch no longer start
 - My first version listed only the misses of the general path, and gained nothing (62 to 75 µs, against 59 to 71). A short read that misses goes straight to a disk reader.
 - Starting the fetches before a reader counts as waiting, so that no other is woken meanwhile, was no better (45 to 66 µs, against 44 to 59).
 - A miss still takes one system call more than in `e1856781`.
+
+### Winning back the rest
+
+The two builds' profiles, at 400 at a time, spent the same on starting fetches. The new one lost on wake-ups: replies came back one by one, and each had its connection write the socket and split its input again.
+
+The same trial had 8,000 saves and seven or nine turns. Compare only within a row.
+
+| At 400 at a time | `e1856781` | Before it | With it |
+|---|--:|--:|--:|
+| The reader answers as a batch would, straight into the reply, and starts the fetches before it counts as waiting | 48 (45 to 55) | 57 (54 to 70) | 57 (52 to 71) |
+| **It also reports up to 16 quick jobs of a connection together** | 44 (38 to 47) | 46 (42 to 49) | 41 (37 to 43) |
+
+The first gained nothing measurable at that depth, and at 16 it took 72 µs against 84, within wide ranges. A finished job waits at most 2 ms for one that stalls.
+
+| Both, at the end | `e1856781` | `eba6c2f8` | Now |
+|--:|--:|--:|--:|
+| 400 | 49 (46 to 62) | 57 (54 to 63) | 50 (48 to 55) |
+| 16 | 58 (55 to 75) | 68 (61 to 79) | 46 (43 to 76) |
+| 1 | 116 (110 to 149) | 133 (116 to 165) | **141 (114 to 185)** |
+
+**A lone read on an idle node is still a fifth dearer, and about 110 µs later.** In `e1856781` its data arrived while the reader woke, and now the reader sleeps once more.
+Only the event loop could start that fetch sooner. A stalled disk would then hold its connection, with the replies that were ready, so I left that (reasoned).
