@@ -51,6 +51,18 @@ In the last run the disk stalled for up to 0.4 s. The p99s of all its spells tog
 
 The kept rule holds only above half a core, and with four cores or more, so lighter loads pay nothing (reasoned).
 
+## Against the release (measured)
+
+The builds took turns at the peak, with 300,000 players, for 10 s after 3. The new one, c9c1e249, has other work of its day too. No run is left out, and every ledger was correct.
+
+| | Read p99 | Thousands per CPU second | Write p99 | Slowest bare sync | Waited for the host, s |
+|---|---|---|---|---|---|
+| e1856781 | 4.03, 4.13, 4.69 | 75, 77, 70 | 30, 43, 96 | 17, 61, 56 | 2.3, 1.2, 1.4 |
+| New | **4.87, 4.03, 4.25** | **83, 96, 94** | 96, 29, 37 | 75, 21, 41 | 2.8, 1.4, 1.7 |
+
+So the reads' limit held in each run, but with little room beside a stalling disk. **Neither build kept the writes' limit on that disk.**
+The gain in CPU is 1.1 to 1.3 times, where runs of 20 s had shown 1.4 before this rule. The rule explains 5% of that. The rest was not traced: these runs are shorter, and follow their loading more closely.
+
 ## What stands in the way
 
 - About half of a slow read's time is in the generator, which shares the machine.

@@ -103,7 +103,10 @@ Three of those now stay in the batch. `STRLEN` still reads its value. `MGET` and
 | A read that gets `WRONGTYPE` | 1.14, 1.33, 1.20 | 1.64, 2.23, 2.43 | 0.68, 0.77, 0.67 |
 | `MGET` of two keys | 1.51, 1.57, 1.65 | 2.16, 2.18, 2.23 | **1.72, 1.97, 1.67** |
 
-So `MGET` is still about a tenth slower than it was. The `Peek`'s copies are a quarter of it, the look for overdue keys a seventh, and parsing its first key twice about a tenth.
+That left `MGET` about a tenth slower than it was. The `Peek`'s copies are a quarter of it, the look for overdue keys a seventh, and parsing its first key twice about a tenth.
+
+It now looks at each key once, with no `execution`, unless one has had a deadline. In two turns of three runs on shared cores, 400 at a time, it took **2.25 to 2.41 µs**, against 2.69 to 2.94 before and 2.67 to 2.76 for `e1856781` (measured).
+With a key that has had a deadline it takes the old path after one more look, which was not timed.
 
 ## What stands in the way
 

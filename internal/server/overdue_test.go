@@ -65,3 +65,15 @@ func TestKeysWaitsOnlyForWhatWasDueAtItsStart(t *testing.T) {
 		reader.want("*1 $1 a")
 	})
 }
+
+func TestAShortMGETShowsNoKeyPastItsDeadline(t *testing.T) { // E3
+	eachRoute(t, func(t *testing.T, c *cluster, node string) {
+		head := c.connect("a").send("SET {b}kept 1", "SET b 2 PX 100").want("+OK", "+OK")
+		reader := c.connect(node).send("MGET {b}kept b").want("*2 $1 1 $1 2")
+		time.Sleep(200 * time.Millisecond)
+		reader.send("MGET {b}kept b")
+		time.Sleep(expiryLag)
+		head.send("DEL b").want(":...")
+		reader.want("*2 $1 1 $-1")
+	})
+}
