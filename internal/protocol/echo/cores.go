@@ -11,6 +11,8 @@ const (
 	// A node at work counts its use of the cores every sampleEvery, and goes by the last keptSamples.
 	sampleEvery = 4 * roundEvery
 	keptSamples = 3
+	// A short wait for little work does not show how a node would fare with more. So it upholds a verdict only for starvedLasts.
+	starvedLasts = 5 * time.Minute
 )
 
 // cores is how a node has fared with the processor. Each figure is a time in every second.
@@ -59,9 +61,9 @@ func (w *Watch) waitsForCores(peers Pace, times time.Duration) bool {
 }
 
 // starvation is the lateness of a node that waits for cores far longer than its peers do.
-func (w *Watch) starvation(peers Pace) view.Lateness {
+func (w *Watch) starvation(now Time, peers Pace) view.Lateness {
 	starved := w.waitsForCores(peers, slowerBy)
-	if w.lasting.starved {
+	if now < w.lasting.starvedUntil {
 		// It has less to do while it is aside, and that must not pass for a cure. So its wait is now taken in proportion to its work.
 		used, longest := w.cores.pace()
 		matters := longest > min(w.limits.queued/4, max(2*used, w.limits.queued/32))

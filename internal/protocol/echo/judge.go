@@ -85,8 +85,8 @@ type verdict struct {
 	// peers is the yardstick by which the node was first found late, and upheld is when it was last found so.
 	peers  Pace
 	upheld Time
-	// starved says that it has waited for cores meanwhile. Slow answers or pauses may be only the first sign of that.
-	starved bool
+	// starvedUntil follows its last long wait for cores. Slow answers or pauses may be only the first sign of that.
+	starvedUntil Time
 }
 
 // judge renews the verdict. Peers that are new, silent or busy with copies do not show that the node has become quick (A7).
@@ -102,7 +102,10 @@ func (w *Watch) judge(now Time) {
 			if late.Cause != v.Cause {
 				v.Lateness = late
 			}
-			v.upheld, v.starved = now, v.starved || w.waitsForCores(peers, slowerBy/2)
+			if w.waitsForCores(peers, slowerBy/2) {
+				v.starvedUntil = now + starvedLasts
+			}
+			v.upheld = now
 			return
 		}
 	}
@@ -138,7 +141,7 @@ func (w *Watch) lateBeside(now Time, peers Pace, cause view.Cause, part float64)
 			return view.Lateness{Cause: cause, Takes: slices.Max(pauses), Peers: peers.Worst}
 		}
 	case view.Starved:
-		return w.starvation(peers)
+		return w.starvation(now, peers)
 	case view.Robbed:
 		return w.robbery(now, peers)
 	}
