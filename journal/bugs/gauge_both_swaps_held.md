@@ -13,3 +13,13 @@
   After it, the older was done in all. Without the look after a failed try it lost 10 of 3,000, and with wishes of 1 s it lost 14 of 20,000.
 - **On real processes** the old script failed on `e1856781`, but held twice on `eba6c2f8`. With a member paused amid the swaps, `eba6c2f8` failed in one run of two, and the mend's first form held in both. That is too few to tell much.
 - **Tests.** `TestTheOlderSwapIsDoneThoughItsHomeFailsOver` fails without the mend. `TestAWaitingTransferSoonGivesUpForAYoungerThatGoesOnWaiting` keeps the rule that it narrows.
+
+## Tested by someone else
+
+- **Failed, and mended.** A try of over half a second counted as a break in the wait. Between regions every try can take that long, so a transfer never gave way to a younger one, which ended in `HELD` after 29 s,
+  where it had been done in 3.5 s (on a made-up clock, with tries of 580 ms). A break is now only a gap in which the wish can have lapsed, and wishes last 3 s (`TestAWaitingTransferGivesUpForAYoungerBetweenRegionsToo`).
+  Tries of over 1.25 s still count as breaks.
+- **Held,** on a made-up clock with messages held and lost, near and between regions: the older of two swaps was done in all 3,000 seeds, against 247 losses before. Nothing hung, or ran twice.
+- **Left.** Of a ring of three between regions, none was done in 5 of 1,500 seeds, and in 9 before. Nothing promises that one is.
+- **On real processes,** 3,093 rings of two or three swaps met 15 kills and pauses. Just one of each was done, within 2.4 s. Every balance fitted the replies, and every repeat got its first reply.
+- **Not tried:** TLS, and real processes between regions.

@@ -226,6 +226,7 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 	var held time.Duration    // how long it has waited for a refund, which is not while the other chain gives no answer (T3)
 	var queued command.Serial // the newest transfer when that began
 	var known time.Time       // since when the other head has known without a break that it waits
+	var before time.Time      // when the previous try began
 	patient, hasTime, aside := true, true, false
 	var way route
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
@@ -244,9 +245,10 @@ func (c *Courier) carry(id view.ChainID, o *outbox, d Delivery) {
 		}
 		if err != command.ErrInEscrow {
 			known = time.Time{}
-		} else if known.IsZero() || time.Since(tried) > longestPause {
+		} else if known.IsZero() || time.Since(before) > wantedFor {
 			known = time.Now()
 		}
+		before = tried
 		if err == command.ErrInEscrow && held == 0 {
 			o.mu.Lock()
 			queued = o.queue.Newest()

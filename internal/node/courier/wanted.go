@@ -22,8 +22,8 @@ import (
 const (
 	// longestWait outlasts a failover of the holder's other chain. That chain may stay down, and the delivery must still end.
 	longestWait = 15 * time.Second
-	// wantedFor outlasts two tries of a delivery and the pause between them, unless a try takes longer than a pause can.
-	wantedFor = 4 * longestPause
+	// wantedFor outlasts two tries of a delivery and the pause between them, even between regions, where a try can take a second.
+	wantedFor = 6 * longestPause
 )
 
 // wanted has the deliveries to this node that are waiting for goods.

@@ -31,14 +31,21 @@ func (*incoming) Done(error) {}
 
 // carryAll runs the commands, and then a courier. The transfer "holder" reaches nobody for a while. It returns a way to ask for outcomes.
 func carryAll(t *testing.T, outage time.Duration, commands ...string) (outcome func(homeAndID string) string) {
+	return carryFar(t, outage, 0, commands...)
+}
+
+// carryFar is carryAll with tries that each take a while.
+func carryFar(t *testing.T, outage, try time.Duration, commands ...string) (outcome func(homeAndID string) string) {
 	h, began := &home{state: kv.NewMemory()}, time.Now()
 	for _, words := range commands {
 		h.run(t, fields(words))
 	}
 	courier := NewCourier("n1", h, slog.New(slog.DiscardHandler))
-	courier.send = func(_ context.Context, _ view.ChainID, words [][]byte) ([]byte, error) {
+	courier.send = func(ctx context.Context, _ view.ChainID, words [][]byte) ([]byte, error) {
 		if time.Since(began) < outage && slices.ContainsFunc(words, func(word []byte) bool { return command.Is(word, "holder") }) {
 			return nil, chain.ErrNoLease
+		} else if try > 0 && !wait.Sleep(ctx, try) {
+			return nil, ctx.Err()
 		}
 		w := &incoming{request: parse(t, words)}
 		h.Replica(0).Write(courier.Receive(w.request, w))
@@ -197,4 +204,17 @@ func TestAWaitingTransferSoonGivesUpForAYoungerThatGoesOnWaiting(t *testing.T) {
 			t.Errorf("the claim is %q, and the younger %q", claim, younger)
 		}
 	})
+}
+
+func TestAWaitingTransferGivesUpForAYoungerBetweenRegionsToo(t *testing.T) {
+	for _, try := range []time.Duration{600 * time.Millisecond, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			outcome := carryFar(t, time.Hour, try, append(slices.Clone(lastUnit),
+				"TRANSFER {shop} younger NOWAIT 4 GIVE {rich}c {shop}c 1000")...)
+			time.Sleep(8 * try)
+			if claim, younger := outcome("{rich} claim"), outcome("{shop} younger"); !strings.HasPrefix(claim, "-HELD") || younger != "+DONE" {
+				t.Errorf("with tries of %v, the claim is %q, and the younger %q", try, claim, younger)
+			}
+		})
+	}
 }
