@@ -219,7 +219,10 @@ func TestTheRestoreOfALostSplitNamesTheWritesThatItLeavesOut(t *testing.T) {
 	m.source.Kill() // So there is no further cut.
 	target, last := redis.NewClient(&redis.Options{Addr: m.target.Addr}), rand.Text()
 	defer target.Close()
-	for _, txn := range [][]any{{"TXN", leaver, "leave", 2, "TAGERASE", leaver}, {"TXN", m.key, "late-purchase", 3, "SET", m.key, last}} {
+	for _, txn := range [][]any{
+		{"TXN", leaver, "rename", 3, "SET", leaver, "Lovelace"}, {"SET", leaver, "Byron"}, {"TXN", leaver, "leave", 2, "TAGERASE", leaver},
+		{"TXN", m.key, "late-purchase", 3, "SET", m.key, last},
+	} {
 		eventually(t, func(ctx context.Context) error { return target.Do(ctx, txn...).Err() })
 	}
 	m.until("the archive to have the purchase", func() bool { // A file that is being written has no such name.
@@ -230,6 +233,9 @@ func TestTheRestoreOfALostSplitNamesTheWritesThatItLeavesOut(t *testing.T) {
 	out := m.restore(m.From)
 	if !strings.Contains(out, fmt.Sprintf("restored chain %d ", m.From)) || !strings.Contains(out, `"late-purchase": it changed ["`+m.key) {
 		t.Errorf("the purchase is not listed:\n%s", out)
+	}
+	if strings.Contains(out, leaver) {
+		t.Errorf("the erased player's writes are to be sent again:\n%s", out)
 	}
 	eventually(t, func(ctx context.Context) error {
 		if value, err := m.store.Get(ctx, leaver); !errors.Is(err, client.ErrNotFound) {

@@ -17,3 +17,9 @@ Scripts: `wharf_source_first_drops_archived_writes`. **Fixed** for merges.
   That goes for any slots that go back to the cut. `TestTheRestoreOfALostSplitNamesTheWritesThatItLeavesOut` shows both on real processes.
 - **Seen on the way.** An archive follows a split's target only from its first cut with that chain, and the hand-over does not ask for one, as a merge's does.
   So for up to one `--every` the target's writes are in no file, and cannot be listed either.
+
+## Tested by someone else
+
+- **Failed, and mended.** The list had a player's writes from before their erasure, "to be sent again", which would have brought the player back. An erasure now takes them off it. The same test shows that.
+- The manual said that all later writes are listed. It now says that only archived ones are, and the target's gap is a known issue.
+- **Not tried:** an erased tag with a pending transfer, or with a third lost chain.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tallow-arcade/picket/internal/command"
@@ -19,8 +20,21 @@ func (l *loss) noteDropped(effects kv.Batch) {
 		return
 	}
 	tag := command.ErasureIn(effects)
-	isNamed := func(key string) bool { return string(view.TagOf([]byte(key))) == string(tag) }
-	if tag != nil && l.isFromCut(command.SlotOfTag(tag)) && !slices.ContainsFunc(l.Erased, isNamed) {
+	if tag == nil || !l.isFromCut(command.SlotOfTag(tag)) {
+		return
+	}
+	isOfTag := func(key string) bool { return string(view.TagOf([]byte(key))) == string(tag) }
+	l.Writes.forget(isOfTag) // To send those again would bring the player back.
+	if !slices.ContainsFunc(l.Erased, isOfTag) {
 		l.Erased = append(l.Erased, "{"+string(tag)+"}")
 	}
+}
+
+// forget takes some keys off the list, and with them the TXNs that changed no others.
+func (u *UndoneWrites) forget(chosen func(key string) bool) {
+	maps.DeleteFunc(u.Plain, func(key string, _ int) bool { return chosen(key) })
+	for i := range u.Txns {
+		u.Txns[i].Keys = slices.DeleteFunc(u.Txns[i].Keys, chosen)
+	}
+	u.Txns = slices.DeleteFunc(u.Txns, func(txn UndoneTxn) bool { return len(txn.Keys) == 0 })
 }
