@@ -59,8 +59,7 @@ func newDiskPool(node *backend.Node, store Store) *diskPool {
 		})
 	}
 	d.forOthers = newReaders(options)
-	d.crowd.now = node.Uptime
-	options.givesWay, options.crowd = true, &d.crowd
+	options.givesWay = true
 	d.forMisses = newReaders(options)
 	made.Store(true)
 	d.close = sync.OnceFunc(func() {
@@ -115,7 +114,7 @@ func (p *Pipeline) roomForPiece(c *call) bool {
 // fetchAtOnce brings the keys of a read that has missed into memory, if the page cache has their blocks.
 // That spares a login the way to a disk reader and back, and a place in a lane for each of its reads.
 func (p *Pipeline) fetchAtOnce(replica backend.Replica, id view.ChainID, keys [][]byte, number uint64) bool {
-	d, ofCrowd := p.shared.disk, !p.misses.seldom(number)
+	d := p.shared.disk
 	if p.misses.triedUpTo > number || p.mayPassNewcomer(id) {
 		return false
 	}
@@ -123,7 +122,7 @@ func (p *Pipeline) fetchAtOnce(replica backend.Replica, id view.ChainID, keys []
 	if takes, _ := d.promptness.expected(p.now); takes > slowRead {
 		return false
 	}
-	if ofCrowd && (d.crowd.here.Load() && d.forMisses.backlog(p.now) > 0 || !d.crowd.mayMiss(p.now)) { // It must not pass those that wait.
+	if !p.misses.seldom(number) && !d.crowd.takeTurn(p.now) {
 		return false
 	}
 	p.work += workPerFetch
@@ -139,9 +138,6 @@ func (p *Pipeline) fetchAtOnce(replica backend.Replica, id view.ChainID, keys []
 	}
 	p.conn.Counters.FromDisk.Add(1)
 	p.misses.note(number)
-	if ofCrowd {
-		d.crowd.noteMiss(now)
-	}
 	return true
 }
 

@@ -111,8 +111,6 @@ func (p *Pipeline) mayPassNewcomer(id view.ChainID) bool {
 		return false
 	case p.conn.PicksNodes(): // Such a client keeps a player's reads to one member by itself.
 		return false
-	case p.shared.disk.crowd.here.Load() && p.misses.seldom(p.number): // At the head it would queue with the crowd.
-		return false
 	}
 	members := p.node.View(id).Members
 	return len(members) > 0 && members[0].Node != p.node.Name

@@ -51,8 +51,6 @@ type readerOptions struct {
 	waiting func() int
 	// givesWay has a backlog take little more of a core than other threads leave over.
 	givesWay bool
-	// crowd, if set, paces the jobs.
-	crowd *crowd
 }
 
 type job struct {
@@ -128,10 +126,6 @@ func (rs *readers) close() {
 	rs.mu.Lock()
 	rs.closed = true
 	rs.fitShare()
-	for _, r := range rs.idle { // No reader may be awake for jobs that were held back.
-		rs.running++
-		r.wake <- struct{}{}
-	}
 	for _, r := range rs.all {
 		close(r.wake)
 	}
@@ -144,7 +138,7 @@ func (rs *readers) serve(r *reader) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	for {
-		if rs.hasJobs() && rs.computing() <= rs.share && rs.mayStart() {
+		if rs.hasJobs() && rs.computing() <= rs.share {
 			rs.doJob(r)
 		} else if len(r.unreported) > 0 {
 			rs.report(r)
@@ -162,9 +156,7 @@ func (rs *readers) serve(r *reader) {
 // doJob is called with mu held, and lets go of that meanwhile.
 func (rs *readers) doJob(r *reader) {
 	c := rs.take()
-	if r.began = rs.now(); rs.crowd != nil {
-		rs.crowd.noteMiss(r.began)
-	}
+	r.began = rs.now()
 	if len(r.unreported) > 0 && r.unreported[0].pipeline != c.pipeline {
 		rs.report(r)
 	} else if len(r.unreported) > 0 {
@@ -218,8 +210,6 @@ func (rs *readers) giveWay(r *reader) {
 
 func (rs *readers) hasJobs() bool { return len(rs.queues[0])+len(rs.queues[1]) > 0 }
 
-func (rs *readers) mayStart() bool { return rs.crowd == nil || rs.closed || rs.crowd.mayMiss(rs.now()) }
-
 func (rs *readers) computing() int {
 	if rs.waiting == nil {
 		return rs.running
@@ -244,7 +234,7 @@ func (rs *readers) take() *call {
 
 // wakeAnother takes the reader that worked last, whose stack is still in the processor's cache.
 func (rs *readers) wakeAnother() bool {
-	if rs.closed || !rs.hasJobs() || len(rs.idle) == 0 || rs.computing() >= rs.share || !rs.mayStart() {
+	if rs.closed || !rs.hasJobs() || len(rs.idle) == 0 || rs.computing() >= rs.share {
 		return false
 	}
 	r := rs.idle[len(rs.idle)-1]
@@ -267,7 +257,6 @@ func (rs *readers) setAlarm() {
 }
 
 // findOverdue keeps a job that waits for a lock, or for a disk that has just stalled, from holding up the others.
-// It also starts the jobs that the crowd's pace has held back.
 func (rs *readers) findOverdue() {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
