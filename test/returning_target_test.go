@@ -32,6 +32,8 @@ type unseenMove struct {
 	store          *client.Client
 	dir            string
 	key, value     string
+	// ready, if set, must hold before the manager dies.
+	ready func() bool
 }
 
 // finishUnseen leaves a backup from before the move in dir, or else an archive that has the write.
@@ -67,8 +69,9 @@ func (m *unseenMove) finish(chains int) {
 	t, c, store := m.t, m.c, m.store
 	picket(t, c, "settings", fmt.Sprint("--chains=", chains))
 	status := await(t, c, "the copy has begun", func(s *control.Status) bool { return len(s.Moves) == 1 && s.Moves[0].Ordered && s.Moves[0].Done > 0 })
-	c.Managers()[0].Kill()
 	m.MoveStatus = status.Moves[0]
+	m.until("the manager to be needed no more", func() bool { return m.ready == nil || m.ready() })
+	c.Managers()[0].Kill()
 	m.source, m.target = c.Process(status.Chain(m.From).Members[0]), c.Process(status.Chain(m.To).Members[0])
 	if m.source == m.target {
 		t.Fatal("both chains are on one node")
@@ -213,6 +216,10 @@ func TestTheRestoreOfALostSplitNamesTheWritesThatItLeavesOut(t *testing.T) {
 		return len(files)
 	}
 	m.until("the first cut", func() bool { return cuts() > 0 })
+	m.ready = func() bool { // Only the manager can tell the archive of the new chain.
+		files, _ := os.ReadDir(filepath.Join(m.dir, "changes", fmt.Sprintf("%05d", m.To)))
+		return len(files) > 0
+	}
 	m.finish(2)
 	before := cuts()
 	m.until("a cut after the hand-over", func() bool { return cuts() >= before+3 })

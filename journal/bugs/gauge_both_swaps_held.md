@@ -22,4 +22,5 @@
 - **Held,** on a made-up clock with messages held and lost, near and between regions: the older of two swaps was done in all 3,000 seeds, against 247 losses before. Nothing hung, or ran twice.
 - **Left.** Of a ring of three between regions, none was done in 5 of 1,500 seeds, and in 9 before. Nothing promises that one is.
 - **On real processes,** 3,093 rings of two or three swaps met 15 kills and pauses. Just one of each was done, within 2.4 s. Every balance fitted the replies, and every repeat got its first reply.
+  So it was with 3,490 amid a roll from `e1856781`. The economy's audit passed before this second mend, and the sell-out drill after it.
 - **Not tried:** TLS, and real processes between regions.

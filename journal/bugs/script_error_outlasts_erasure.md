@@ -10,3 +10,8 @@
   Picket's limits and compiler errors keep their words. To see a whole error, run the script in a TXN.
 - **Left.** What the code itself says is kept, so a source that is put together from a player's name still stores that. So is a value that happens to equal one of the code's strings.
 - **Test.** `TestAScriptsErrorKeepsNoData` searches the whole state after the erasure.
+
+## Tested by someone else
+
+No released program can break, since `e1856781` refuses a script in a transfer. The errors of the shops and the manual are written out in their code. By reading, no command's refusal quotes a stored value.
+The tests passed ten times. **Left,** by reading: `redis.error_reply('-CODE text')` loses its dash, so its words match no string of the code, and are dropped. **Not tried:** real processes, beyond the existing tests.

@@ -21,5 +21,7 @@ Scripts: `wharf_source_first_drops_archived_writes`. **Fixed** for merges.
 ## Tested by someone else
 
 - **Failed, and mended.** The list had a player's writes from before their erasure, "to be sent again", which would have brought the player back. An erasure now takes them off it. The same test shows that.
+- **The test had a race.** It killed the manager whether or not the archive had heard of the new chain. With the archive paused at that moment it got no more cuts, and failed.
+  It now waits for that chain's first file, and passes with the same pause.
 - The manual said that all later writes are listed. It now says that only archived ones are, and the target's gap is a known issue.
 - **Not tried:** an erased tag with a pending transfer, or with a third lost chain.
