@@ -45,7 +45,8 @@ type process struct {
 	tickDue             time.Duration
 	stalls              uint64
 	reportDue           bool
-	reading             int // reads in flight
+	reading             int                      // reads in flight
+	drainsAt            map[string]time.Duration // when each link will have room
 }
 
 // memory is what a node keeps of its newest map (M4). The state behind that map is for the checks.
@@ -109,7 +110,7 @@ func (n *node) every(period time.Duration, run func()) {
 
 func (n *node) start() {
 	n.life++
-	n.process = process{up: true, started: n.time(), day: new(timeofday.Clock), memory: n.disk.memory}
+	n.process = process{up: true, started: n.time(), day: new(timeofday.Clock), memory: n.disk.memory, drainsAt: map[string]time.Duration{}}
 	n.day.Locate(n.info.Name, func() *view.Map { return n.latest })
 	if n.disk.lastTime != 0 {
 		n.day.Recall(n.disk.lastTime, n.time())

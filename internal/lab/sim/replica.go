@@ -54,26 +54,10 @@ func (r *replica) stored() *stored { return r.disk.chains[r.oracle.id] }
 // place is the replica's index in its newest view, or -1.
 func (r *replica) place() int { return r.logic.View().Index(r.info.Name, r.incarnation) }
 
-func (r *replica) Send(name string, m chain.Message) { r.send(name, m, nil) }
+func (r *replica) Send(name string, m chain.Message) { r.sendAfter(0, name, m, nil) }
 
-// link is a chain.Link.
-type link struct {
-	from *replica
-	to   string
-}
-
-func (r *replica) Link(name string) chain.Link { return link{r, name} }
-
-func (link) Excess() int        { return 0 }
-func (link) Await(view.ChainID) {}
-
-func (l link) Signal(s chain.Signal) {
-	s.Entries = slices.Clone(s.Entries)
-	l.from.send(l.to, s.Message(), &s)
-}
-
-// send checks a message and sends it, in its short form if it has one.
-func (r *replica) send(name string, m chain.Message, short *chain.Signal) {
+// sendAfter checks a message and sends it after a wait in its link, in its short form if it has one.
+func (r *replica) sendAfter(wait time.Duration, name string, m chain.Message, short *chain.Signal) {
 	sent, to := m, r.byName[name]
 	sent.Entries = slices.Clone(m.Entries)
 	if r.now < r.pairsFrom {
@@ -99,14 +83,19 @@ func (r *replica) send(name string, m chain.Message, short *chain.Signal) {
 	if !r.passes(r.node, to, &m) {
 		return
 	}
-	r.transmit(r.node, to, func() {
+	deliver := func() {
 		if receiver := to.replica(sent.Chain); receiver != nil {
 			receiver.receive(r.info.Name, &sent, short)
 		} else if r.node.replica(sent.Chain) == r && !r.node.paused && r.chance(0.1) {
 			r.logic.Refused(r.time(), name)
 			r.inspect()
 		}
-	})
+	}
+	if wait > 0 {
+		r.after(wait, func() { r.transmit(r.node, to, deliver) })
+	} else {
+		r.transmit(r.node, to, deliver)
+	}
 }
 
 func (r *replica) receive(from string, m *chain.Message, short *chain.Signal) {

@@ -25,8 +25,9 @@ type world struct {
 	chains    []*oracle
 	clients   clients
 	market    market
-	moves     *moves   // nil unless chains split and merge
-	echoing   *echoing // nil unless nodes step aside
+	moves     *moves     // nil unless chains split and merge
+	echoing   *echoing   // nil unless nodes step aside
+	fullLinks *fullLinks // nil unless links fill
 	nemesis   nemesis
 	// dayShift is how far every machine's time of day is ahead of the true time, beside its own error.
 	dayShift time.Duration
