@@ -62,6 +62,7 @@ func (s *Store) Purge(ctx context.Context) error {
 	// The log comes last, so that a replica which is only just behind still finds what it lacks.
 	for !s.log.Purge(oldLog) && wait.Sleep(ctx, purgePoll) {
 	}
+	s.shrinking.Await(ctx) // A removed file can be read for as long as it is open.
 	if !maps.Equal(s.Damage().Found, damage.Found) {
 		return errDamagedInPurge
 	}

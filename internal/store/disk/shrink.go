@@ -34,15 +34,17 @@ type ShrinkingFS struct {
 	removed chan removedFile
 	bytes   atomic.Int64 // that those still have
 
-	stop    func()
-	closing sync.RWMutex // held to read while a file is added
-	closed  bool
+	stop   func()
+	mu     sync.Mutex // guards the rest, and is held while a file is added
+	closed bool
+	newest chan struct{} // the gone of the last file added
 }
 
 type removedFile struct {
 	*os.File
 	size int64
 	at   time.Time
+	gone chan struct{} // closed once it is
 }
 
 // NewShrinkingFS lets so many files wait, and only while hasRoom says that the disk does not need their room.
@@ -61,11 +63,24 @@ func NewShrinkingFS(disk vfs.FS, mostFiles int, hasRoom func() bool) *ShrinkingF
 
 // Close gives back all room that is left to give.
 func (fs *ShrinkingFS) Close() {
-	fs.closing.Lock()
-	defer fs.closing.Unlock()
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
 	if !fs.closed {
 		fs.closed = true
 		fs.stop()
+	}
+}
+
+// Await returns once none of the files that have been removed so far is kept open, or when ctx ends.
+func (fs *ShrinkingFS) Await(ctx context.Context) {
+	fs.mu.Lock()
+	newest := fs.newest
+	fs.mu.Unlock()
+	if newest != nil {
+		select {
+		case <-newest:
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -79,21 +94,22 @@ func (fs *ShrinkingFS) Remove(path string) error {
 	if err != nil {
 		return fs.FS.Remove(path)
 	}
-	if err = fs.FS.Remove(path); err != nil || !fs.add(removedFile{file, info.Size(), time.Now()}) {
+	if err = fs.FS.Remove(path); err != nil || !fs.add(removedFile{file, info.Size(), time.Now(), make(chan struct{})}) {
 		file.Close()
 	}
 	return err
 }
 
 func (fs *ShrinkingFS) add(f removedFile) bool {
-	fs.closing.RLock()
-	defer fs.closing.RUnlock()
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
 	if fs.closed {
 		return false
 	}
 	select {
 	case fs.removed <- f:
 		fs.bytes.Add(f.size)
+		fs.newest = f.gone
 		return true
 	default:
 		return false
@@ -105,6 +121,7 @@ func (fs *ShrinkingFS) shrink(ctx context.Context, f removedFile) {
 	defer func() {
 		f.Close()
 		fs.bytes.Add(-f.size)
+		close(f.gone)
 	}()
 	pause := func(d time.Duration) bool { return fs.hasRoom() && wait.Sleep(ctx, d) && ctx.Err() == nil }
 	if !pause(shrinkDelay-time.Since(f.at)) || !f.unreachable() {
