@@ -32,6 +32,8 @@ type unseenMove struct {
 	store          *client.Client
 	dir            string
 	key, value     string
+	// ready, if set, must hold before the manager dies.
+	ready func() bool
 }
 
 // finishUnseen leaves a backup from before the move in dir, or else an archive that has the write.
@@ -67,8 +69,9 @@ func (m *unseenMove) finish(chains int) {
 	t, c, store := m.t, m.c, m.store
 	picket(t, c, "settings", fmt.Sprint("--chains=", chains))
 	status := await(t, c, "the copy has begun", func(s *control.Status) bool { return len(s.Moves) == 1 && s.Moves[0].Ordered && s.Moves[0].Done > 0 })
-	c.Managers()[0].Kill()
 	m.MoveStatus = status.Moves[0]
+	m.until("the manager to be needed no more", func() bool { return m.ready == nil || m.ready() })
+	c.Managers()[0].Kill()
 	m.source, m.target = c.Process(status.Chain(m.From).Members[0]), c.Process(status.Chain(m.To).Members[0])
 	if m.source == m.target {
 		t.Fatal("both chains are on one node")
@@ -213,13 +216,20 @@ func TestTheRestoreOfALostSplitNamesTheWritesThatItLeavesOut(t *testing.T) {
 		return len(files)
 	}
 	m.until("the first cut", func() bool { return cuts() > 0 })
+	m.ready = func() bool { // Only the manager can tell the archive of the new chain.
+		files, _ := os.ReadDir(filepath.Join(m.dir, "changes", fmt.Sprintf("%05d", m.To)))
+		return len(files) > 0
+	}
 	m.finish(2)
 	before := cuts()
 	m.until("a cut after the hand-over", func() bool { return cuts() >= before+3 })
 	m.source.Kill() // So there is no further cut.
 	target, last := redis.NewClient(&redis.Options{Addr: m.target.Addr}), rand.Text()
 	defer target.Close()
-	for _, txn := range [][]any{{"TXN", leaver, "leave", 2, "TAGERASE", leaver}, {"TXN", m.key, "late-purchase", 3, "SET", m.key, last}} {
+	for _, txn := range [][]any{
+		{"TXN", leaver, "rename", 3, "SET", leaver, "Lovelace"}, {"SET", leaver, "Byron"}, {"TXN", leaver, "leave", 2, "TAGERASE", leaver},
+		{"TXN", m.key, "late-purchase", 3, "SET", m.key, last},
+	} {
 		eventually(t, func(ctx context.Context) error { return target.Do(ctx, txn...).Err() })
 	}
 	m.until("the archive to have the purchase", func() bool { // A file that is being written has no such name.
@@ -230,6 +240,9 @@ func TestTheRestoreOfALostSplitNamesTheWritesThatItLeavesOut(t *testing.T) {
 	out := m.restore(m.From)
 	if !strings.Contains(out, fmt.Sprintf("restored chain %d ", m.From)) || !strings.Contains(out, `"late-purchase": it changed ["`+m.key) {
 		t.Errorf("the purchase is not listed:\n%s", out)
+	}
+	if strings.Contains(out, leaver) {
+		t.Errorf("the erased player's writes are to be sent again:\n%s", out)
 	}
 	eventually(t, func(ctx context.Context) error {
 		if value, err := m.store.Get(ctx, leaver); !errors.Is(err, client.ErrNotFound) {
