@@ -150,6 +150,22 @@ The load is the one above, at 100 Mbit/s, on four shared cores. Each row adds to
   At 25 Mbit/s there were 354 errors for `e1856781`, 285 for eba6c2f8 and 357 with turns. What seven heads may each keep in a link is then 2 s of that member's time (reasoned). With no cap, the load took 8.2 s before and 8.6 after.
 - **Not built:** charging the clients' window four times. It lets a write of each client pass after 100 ms without a turn, and the node that forwards a write knows nothing of the head's links.
 
+#### Tested by someone else
+
+Nothing was found in the turns, or in [the later sync](schedule.md#a-later-sync). Each figure is from one run on four shared cores. Clients sent 500 KB values and pipelined counters, and checked that each count rose in order and was there at the end.
+
+| | eba6c2f8 | With turns |
+|---|--:|--:|
+| 200 Mbit/s, three flooded chains, a pause, a kill and a head's stop: large writes and their counters that were refused or in doubt | 38 | 0 |
+| The same: small ones | 260 | 77 |
+| 200 Mbit/s, an even load of 4 KB values for 10 s: writes, of which none failed | 56,400 | 53,400 |
+| Three regions, 12 s: large writes and their counters, of which none failed | 582 | 558 |
+
+- A roll from `e1856781` amid a flood, and TLS with a paused node, lost and reordered nothing.
+- **The simulator's links were never full.** `TestSeedsWithFullLinks` now fills them: 700 seeds passed, and a head that both runs and holds a write is caught. The 66 mutants of the rules on writes, stars and A1, and a few others, are still caught.
+- **Unit tests alone were less strict than the script that they replaced,** since none joins a node's links to its replicas. It is back, with the old case as its control. Its flood of every chain failed one write in one run of three.
+- **Not tried:** the other mutants, a slow disk with the later sync, and a node that is slow while it floods.
+
 ## Net lines
 
 About +800 in the product, and +300 in tests and the simulator. Much of it gives old state new types: `flow`, `dirty` and `question`.

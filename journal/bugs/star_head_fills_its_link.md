@@ -8,4 +8,4 @@
   Its echoes waited in the same queue of the network card, so it found itself late and stepped aside (A1). The next head inherited the load, and did the same.
 - **Mend.** Writes wait before they run while a link is full, marks pass a full link, and a node is not late for its own flood.
 - **Tests.** `turns_test.go` in `chain` and in `peer`, and `TestEchoesBehindANodesOwnFloodDoNotMakeItLate`.
-  The script on real processes, `test/known/star_head_fills_its_link.py` in eba6c2f8, now holds. It is not among the tests, since it needs `tc` and depends on timing.
+  `TestSeedsWithFullLinks` has the hold in the simulator. On real processes, `test/known/run --control star_head_fills_its_link` plays this bug, and holds. CI does not run it, since it needs `tc` and depends on timing.
