@@ -183,6 +183,25 @@ and every departure and return was felt. So the rule is narrow. **Its figures ar
 - It leaves only if no other node of its cell is aside, and at most one in 100 of the cluster's, plus one. The cell's second place is kept for a sick disk.
 - Three of that run's five departures were for stalls of 29 to 52 ms on such machines, which cost less than the change of view. A machine that loses half of its time more than its peers' is now allowed 100 ms more for a sync.
 
+## The return and stolen cores, tested by someone else
+
+Six nodes on three busy cores, one run each. Every ledger was correct, and no request failed.
+
+| Fault | What happened |
+|---|---|
+| A node shares a core with 24 busy loops for 13 s. Then the load ends, and all cores are crowded | Out after 4 s, and back 6.5 s after its cure |
+| With 80 loops for 26 s, and the load goes on | Out after 2 s, replaced, and back 18 s after its cure |
+| With 8 or 24 loops, while its peers wait 0.24 to 0.55 s in a second (two runs) | **It stayed in** |
+| A disk that is slow only while its node is a member. A peer is killed and restarted | Five departures in 30 s, with terms of 3, 6, 4, 8 and 48 s. It logged two claims |
+| Three nodes and the managers run e1856781, and a new node's disk is slow for 6 s | No claim and no probe, since no echo is sent below format 11. Writes waited for that disk |
+
+**One way never to return** [was found in the model, and mended](bugs/starved_node_never_returns.md). The five minutes are reasoned. A node whose peers are all silent is cured after 20 s, which now has a test.
+
+**Dropped attempts as a starved node leaves** were seen once by the author (3,808) and once here (195). The bench gives up a silent connection once its node is in no chain, and tries again elsewhere, which would explain both (read in the code, not traced).
+
+**Reasoned, and not tried.** Stolen time is the whole machine's, so pinning to unevenly robbed cores moves nobody.
+A flood hides a head's slow answers and so may pass for its cure, but a node that is aside heads nothing. Also not tried: a real hypervisor's theft, regions on real processes, and TLS.
+
 ## Measured, and left alone
 
 | One run of 50,000 operations a second, the median second's p99 in ms | Reads | Writes |
