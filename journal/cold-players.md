@@ -1,7 +1,7 @@
 # A cold player: one fetch, by a directory, on a share of the cores
 
 **Decision.** A miss goes from a directory in memory straight to its block. Only the head fetches a newcomer. Misses compute on a third of the cores,
-and [a crowd's are paced](#the-crowd-is-paced). A read that a slow disk would serve goes to another member.
+and less while others want them. [Pacing a crowd by late timers lost](#pacing-the-crowd-which-was-removed). A read that a slow disk would serve goes to another member.
 
 Every figure is from three cores of a machine whose other 29 were busy, with a load average of 30 to 80. The same build's figures differ by a factor of two from one minute to the next,
 so compare only within a row. "Old" is `e1856781` with the bug fixes that followed it. The tables were in memory throughout: **no run read a real disk.**
@@ -120,10 +120,10 @@ Five nodes shared those two cores in the last row, and each may run one reader. 
 
 Four cores of a busy machine, and one run of each unless it says otherwise. "Before" is `eba6c2f8`.
 
-### The crowd is paced
+### Pacing the crowd, which was removed
 
-A share of the cores bounds nothing when processes share them, and a crowd's replies and hops cost as much as its fetches. So `pipeline/crowd.go` limits how many of its misses start,
-and the connections' bounded queues slow the rest. The crowd is the connections on which over one request in 16 misses.
+A share of the cores bounds nothing when processes share them, and a crowd's replies and hops cost as much as its fetches. So c6c5523e limited how many of its misses start,
+and the connections' bounded queues slowed the rest. The crowd is the connections on which over one request in 16 misses.
 
 - It always gets one miss for 32 requests of the others, so that a node which is late for other reasons does not starve its cold players.
 - Beyond that its rate falls by a quarter whenever a timer of 2 ms fires 2 ms late, and otherwise grows. A node with few other requests sets no limit.
@@ -137,6 +137,19 @@ Five nodes had two cores, 1,000 active players at 30,000 operations a second, an
 | Paced, with the fetch below | 975 | 0.26% | 0.05% |
 
 **The crowd pays for it.** In another run it got about 450 logins a second, and the nodes used only 1.6 cores. One node with CPU to spare served all of 6,000 a second beside 20,000 other operations.
+
+**But timers are late for other reasons too,** as on any virtual machine whose host is busy. A tester gave one node three cores, a cache of 16 MiB and up to 400,000 keys.
+One connection sent 2,000 reads a second of a hot key, and four offered 4,000 cold ones, 20 at a time. Each cell is one run of 2.5 s on a busy machine.
+
+| Cold reads a second, and a batch's median | Undisturbed | Stopped for 5 ms in every 50 | Cores used then |
+|---|---|---|--:|
+| Before | 4,008, 5.8 ms | 3,992, 6.7 ms | 0.37 |
+| Paced | 2,584, 30 ms | **160, 646 ms** | 0.16 |
+| **Without the pace** | 4,000, 3.6 ms | 4,000, 2.6 ms | 0.38 |
+
+So a node that was nearly idle starved its cold reads, as it would after a restart under load (reasoned). 950e8265 removed the pace.
+The one miss in 32 now only bounds what the event loop fetches for a crowd. The rest go to the readers that give way, as before.
+A pace that could stay must know that the node's cores are short, and that the crowd is the cause.
 
 ### The event loop fetches what the page cache has
 
@@ -164,7 +177,7 @@ These are of the build before that mend of the 1.2 fetches.
 |---|---|---|
 | Fetches for a login, with reads to any member | 1.5 | Held: 0.9 |
 | A login's CPU among a million players, just loaded, on tmpfs | Four times a warm one's | **Missed:** 93 µs against 16. Before, 156 |
-| Active players' late requests beside a crowd | 5% | Held: 0.26% |
+| Active players' late requests beside a crowd | 5% | **Missed,** since the pace was removed. With it, 0.26% |
 | A flood of saves | No write waits for over 1 s | **Not run.** It needs 25 GB and the whole of a disk, which other work was using |
 
 Their controls were not run.
