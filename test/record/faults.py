@@ -513,7 +513,12 @@ class Faults:
             self.c.start(n)
             nap(rnd.uniform(0, .4))
         note("all started")
-        self.settle(40)
+        end = now() + 40
+        while v and not self.c.whole() and now() < end:  # A chain that one of these disks lacks waits for the operator's word on it (C3).
+            for n in set(v) & {n for ch in chains(self.c.status()) if "empty folders" in ch.get("problem", "") for n in ch.get("waiting_for") or []}:
+                note("lost", n, self.c.picket("node", "lost", n)[0])
+            nap(.3)
+        self.settle(max(0, end - now()))
 
     def region(self):
         """One region of three is lost, with its manager. It needs REGIONS=1."""
@@ -527,14 +532,14 @@ class Faults:
         note("region back")
         {"kill": lambda: self.start(v), "pause": lambda: self.c.send(signal.SIGCONT, *v), "cut": nft}[how]()
 
-    def upgrade(self):
-        """From the release in OLD: roll forward, partly back, forward again, and then upgrade beside a fault."""
+    def upgrade(self, old, new):
+        """From the old release: roll forward, partly back, forward again, and then upgrade beside a fault."""
         everyone = rnd.sample(self.all + MANAGERS, NODES + 3)
         back = rnd.sample(everyone, 3)
-        for binary, names in ((PICKET, everyone), (os.environ["OLD"], back), (PICKET, back)):
+        for binary, names in ((new, everyone), (old, back), (new, back)):
             self.c.binary = binary
             for n in names:
-                note("roll to", os.path.basename(binary))
+                note("roll to", "the old" if binary == old else "the new")
                 tally["roll"] += 1
                 self.stop([n], pick(signal.SIGKILL, signal.SIGTERM))
                 self.start([n])
