@@ -191,3 +191,9 @@ Their controls were not run.
 - The wave of 20,000 logins a second beside the peak was not run.
 
 About 1,150 lines more, and 450 of tests.
+
+## Tested by someone else
+
+The second pass's pace [starved cold reads](#pacing-the-crowd-which-was-removed), and was removed. The fetch in the event loop then met kills, pauses and a roll, with [no wrong answer](read-tail.md#tested-by-someone-else), on tmpfs only.
+The crowd's trial had one core for its five nodes, and finished with neither build. So **what the fetch in the loop does to active players without the pace is not measured.**
+Not tried: a real or hanging disk, and the speed of a backup or a ledger's check.

@@ -68,3 +68,17 @@ The gain in CPU is 1.1 to 1.3 times, where runs of 20 s had shown 1.4 before thi
 - About half of a slow read's time is in the generator, which shares the machine.
 - A disk that stalls for tens of ms still takes the reads past 5 ms, through the burst that follows.
 - The 5% comes back only once a round's first half fits one thread: a round's links take 1 ms, and its writes 0.6.
+
+## Tested by someone else
+
+Four real nodes with caches of 16 MiB held 40,000 players, with values of 40 bytes to 200 KB. Twelve connections sent `GET` and `MGET`, up to 1,500 deep, and two of them stopped reading for a second at a time.
+Writers changed three keys of a player at once. Each reply was checked for its bytes, its order, being current, never going back, and showing one instant.
+
+| | Reads | Wrong | Longest wait for a reply | Largest node |
+|---|--:|--:|--:|--:|
+| Four chains of three, two kills and two pauses of 2.5 s | 1,085,734 | 0 | 2.6 s | 513 MiB |
+| One chain of two, so that two nodes held nothing, with the same faults | 829,641 | 0 | 2.5 s | 463 MiB |
+| A roll from e1856781, with `picket upgrade` in the last seconds | 1,252,275 | 0 | 0.2 s | 526 MiB |
+
+Twelve of the multi-process tests of memory, slow readers, forwarding, damage, restarts and upgrading passed. The new tests fail if `MGET` ignores deadlines, or a reply its credit.
+Not tried: TLS or a restricted user under that load, a node that is aside, and the early helper, which needs four cores where these runs had three.
