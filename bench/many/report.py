@@ -12,28 +12,16 @@ import tempfile
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
-from typing import Any, Callable, Iterable
+from typing import Any, Callable
 
+import outcomes
 import profiles
+import timeline
 from archive import Machine, between, quantile
+from table import show, spread, spread_heading
 
 SECTOR = 512
 STALL_MS = 250  # a second in which a cell's slowest request took this long is a bad one
-
-
-def show(label: str, *figures: Any) -> None:
-    words = [(f"{figure:,.0f}" if abs(figure) >= 100 else f"{figure:.3g}") if isinstance(figure, (int, float)) else figure
-             for figure in figures]
-    print(f"  {label:<52}" + "".join(f" {word:>11}" for word in words))
-
-
-def spread(label: str, values: Iterable[float]) -> None:
-    values = [value for value in values if value == value]
-    show(label, *(quantile(values, share) for share in (0, 0.1, 0.5, 0.9, 1)))
-
-
-def spread_heading(title: str) -> None:
-    show(title, "least", "10%", "half", "90%", "most")
 
 
 def percent(used: collections.Counter[str], *names: str) -> float:
@@ -45,10 +33,11 @@ class Cell:
     generator: Machine
     nodes: list[Machine]
     live_bytes: int  # in one copy
+    seconds: list[timeline.Span]
+    calm: timeline.Span  # the seconds before any fault
 
     def p99(self, kind: str) -> float:
-        """Returns the mean of its parts' 99th percentiles."""
-        return statistics.fmean(result[kind]["p99_ms"] for result in self.generator.results)
+        return self.calm.latencies[kind].ms(0.99)
 
 
 @dataclass
@@ -70,7 +59,10 @@ class Run:
         machines = sorted(map(Machine, folder.rglob("*.tar.xz")), key=lambda machine: machine.about["index"])
         self.managers, self.nodes, self.generators = ([machine for machine in machines if machine.role == role]
                                                       for role in ("manager", "node", "generator"))
-        self.status = json.loads(self.managers[0].files["status.json"])
+        self.machines = machines
+        self.observer = next((machine for machine in machines if machine.role == "observer" and machine.events["faults"]), None)
+        self.calm = self.observer.events["faults"][0]["calm"] if self.observer else None
+        self.status = json.loads((self.observer or self.managers[0]).files["status.json"])
         self.cells = [self.cell_of(generator) for generator in self.generators]
         measured = [cell for cell in self.cells if cell.generator.results]  # one that loads too late misses the peak
         self.result = self.merge(picket)
@@ -83,7 +75,7 @@ class Run:
         start, load = self.nodes[0].about["times"]["start"], min(generator.last("ready") for generator in self.generators)
         self.start = phase("start", start, self.cells, lambda node, _: node.last("ready"))
         self.load = phase("load", load, self.cells, lambda _, generator: generator.last("loaded"))
-        self.peak = phase("peak", peak, measured, lambda _node, _generator: check)
+        self.peak = phase("peak", peak, measured, lambda _node, _generator: peak + self.calm if self.calm else check)
         self.check = phase("check", check, measured, lambda _, generator: generator.last("exit"))
 
     def cell_of(self, generator: Machine) -> Cell:
@@ -92,7 +84,9 @@ class Run:
         used = {slow["node"].rpartition(":")[0] for result in generator.results for slow in result["slowest"]}
         if used - {node.host for node in nodes}:
             print(f"Some slow requests of cell {generator.about['index']} went to another, since chains have moved.")
-        return Cell(generator, nodes, sum(chain["bytes"] for chain in self.status["chains"] if chain["members"][0] in names))
+        seconds = timeline.seconds(generator.results)
+        return Cell(generator, nodes, sum(chain["bytes"] for chain in self.status["chains"] if chain["members"][0] in names),
+                    seconds, timeline.total(seconds[:self.calm]))
 
     def merge(self, picket: str) -> dict[str, Any]:
         """Numbers the parts afresh, so that a run in which some failed to load can still be judged by the rest."""
@@ -229,15 +223,19 @@ def print_phase(run: Run, phase: Phase) -> None:
 def print_requests(run: Run) -> None:
     result, begin, end = run.result, run.peak.begin, run.peak.end(1)
     show("ms", "count", "half", "99%", "99.9%", "most", "failed")
-    for label, latency in (("reads", result["reads"]), ("writes", result["writes"]), ("the generators' lag", result["generator"]["lag"])):
-        show(label, *(latency[name] for name in ("count", "p50_ms", "p99_ms", "p999_ms", "max_ms", "failed")))
-    show("operations a second", result["ops_per_second"])
-    print("  errors:", result["errors"], result.get("reasons", ""))
+    calm = timeline.total(cell.calm for cell in run.peak.cells)
+    for kind, latencies in calm.latencies.items():
+        show(kind, *latencies.row())
+    lag = result["generator"]["lag"]
+    show("the generators' lag, with any faults", *(lag[name] for name in ("count", "p50_ms", "p99_ms", "p999_ms", "max_ms", "failed")))
+    rate = sum(latencies.counts.total() - latencies.failed for latencies in calm.latencies.values()) / (end - begin)
+    show("operations a second", rate)
+    print("  errors:", dict(calm.errors))
     used, counted = collections.Counter[str](), collections.Counter[str]()
     for node in run.peak.nodes():
         used.update(node.used(begin, end))
         counted.update(node.counted(begin, end))
-    operations = result["ops_per_second"] * used["seconds"] / len(run.peak.nodes())
+    operations = rate * used["seconds"] / len(run.peak.nodes())
     show("for each operation: Picket's CPU, µs", used["picket"] * 1e4 / operations)
     show("    of that in the kernel", used["picket_system"] * 1e4 / operations)
     show("    the tunnel's, µs", used["tunnel"] * 1e4 / operations)
@@ -254,14 +252,14 @@ def print_requests(run: Run) -> None:
         print(f"  % of {kind}s that a node answered within so many ms:", ", ".join(f"{ms:g}: {share:.1f}" for ms, share in within))
     spread_heading("")
     for kind in ("reads", "writes"):
-        spread(f"p99 of {kind} in each second, ms", (second[kind]["p99_ms"] for second in result["timeline"]))
+        spread(f"p99 of {kind} in each second, ms", (second[kind]["p99_ms"] for second in result["timeline"][:run.calm]))
         spread(f"p99 of {kind} in each cell, ms", (cell.p99(kind) for cell in run.peak.cells))
     for kind in ("reads", "writes"):
         print_last(run.peak, f"p99 of {kind}, ms", lambda cell: cell.p99(kind))
     print_stalls(run)
     names = {node.host: f"n{node.about['index']}" for node in run.nodes}
     for slow in result["slowest"][:3]:
-        print(f"  slowest: {slow['ms']:.0f} ms, a {slow['kind']} at {slow['at_seconds']:.1f} s, on {names[slow['node'].rpartition(':')[0]]}")
+        print(f"  slowest, with any faults: {slow['ms']:.0f} ms, a {slow['kind']} at {slow['at_seconds']:.1f} s, on {names[slow['node'].rpartition(':')[0]]}")
 
 
 def print_stalls(run: Run) -> None:
@@ -269,7 +267,7 @@ def print_stalls(run: Run) -> None:
     show(f"cells' seconds, by whether a request took {STALL_MS} ms", "did", "did not")
     seconds = collections.Counter[tuple[str, bool]]()
     for cell in run.peak.cells:
-        for i, intervals in enumerate(zip(*(result["timeline"] for result in cell.generator.results))):
+        for i, intervals in enumerate(zip(*(result["timeline"][:run.calm] for result in cell.generator.results))):
             slowest = max(interval[kind]["max_ms"] for interval in intervals for kind in ("reads", "writes"))
             at = run.peak.begin + i
             met = [name for name, machines in (("sync", cell.nodes), ("echo", [cell.generator, *cell.nodes]))
@@ -281,6 +279,7 @@ def print_stalls(run: Run) -> None:
 
 def print_outcome(run: Run) -> None:
     print("\nOUTCOME")
+    print("  operations:", run.result["operations"], "errors:", run.result["errors"], run.result.get("reasons", ""))
     print("  ledger:", run.result["ledger"], f"with {run.missing_parts} parts missing")
     show("one copy: GB, keys", *(sum(chain[name] for chain in run.status["chains"]) / unit for name, unit in (("bytes", 1e9), ("keys", 1))))
     spread_heading("")
@@ -291,7 +290,8 @@ def print_outcome(run: Run) -> None:
     for node in run.nodes:
         errors.update({name: count for name, count in node.counted(0, float("inf")).items() if name.startswith("errors")})
     print("  the nodes' errors in the whole run:", dict(errors))
-    print("  problems in the last status:", run.status["problems"][:5])
+    last = json.loads(run.observer.files["last-status.json"]) if run.observer else run.status
+    print("  problems in the last status:", last["problems"][:5])
     for role, machines in (("manager", run.managers), ("node", run.nodes)):
         messages = collections.Counter(re.sub(r"\d+", "N", " ".join(found)).strip() for machine in machines for found in re.findall(
             r'msg=("[^"]*"|\S+)(?:.*?(reason=(?:"[^"]*"|\S+)))?', machine.files[f"{role}.log"].decode(errors="replace")))
@@ -332,6 +332,8 @@ def main() -> None:
         print_phase(run, phase)
         if phase is run.peak:
             print_requests(run)
+            if run.observer:
+                outcomes.print_faults(run.observer, run.machines, run.peak.begin, [(cell.nodes, cell.seconds) for cell in run.peak.cells])
     print_outcome(run)
     if args.tables:
         write_tables(run, args.tables)

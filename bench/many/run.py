@@ -30,16 +30,20 @@ def events(logs: Path) -> list[dict[str, Any]]:
     return [json.loads(line) for line in lines]
 
 
+def spawned(logs: Path, name: str) -> dict[str, Any]:
+    return next(event for event in events(logs) if event["kind"] == "spawn" and event["name"] == name)
+
+
 class Machine:
     """Runs the bare tests and then this machine's processes, and records when each reaches the end of a phase."""
 
     def __init__(self, args: argparse.Namespace) -> None:
         self.args = args
-        roles = {"manager": args.managers, "node": args.nodes, "generator": args.generators}
-        self.role = next((role for role, hosts in roles.items() if args.host in hosts), "")
+        self.hosts = {"manager": args.managers, "node": args.nodes, "generator": args.generators, "observer": [args.observer]}
+        self.role = next((role for role, hosts in self.hosts.items() if args.host in hosts), "")
         if not self.role:
-            sys.exit(f"{args.host} is not among --managers, --nodes or --generators")
-        self.peers = roles[self.role]
+            sys.exit(f"{args.host} is not among --managers, --nodes, --generators or --observer")
+        self.peers = self.hosts[self.role]
         self.index = self.peers.index(args.host)
         self.managers = ",".join(f"{host}:{MANAGER_PORT}" for host in args.managers)
         self.neighbour = args.nodes[(self.index + 1) % len(args.nodes)]
@@ -57,15 +61,15 @@ class Machine:
         times = {step: args.at + i * args.step for i, step in enumerate(STEPS)}
         model = re.search(r"model name\s*: (.*)", watch.text("/proc/cpuinfo"))
         self.record.add("machine", host=args.host, role=self.role, index=self.index, cores=os.cpu_count(), pid=os.getpid(),
-                        processor=model and model[1], times=times)
+                        processor=model and model[1], times=times, hosts=self.hosts, picket=args.picket)
         bare.serve(args.listen, BARE_PORT)
         watch.background(self.watch.sample)
         watch.background(self.watch.syncs)
         watch.background(self.watch.echoes, self.neighbour, BARE_PORT)
-        if self.role != "manager":
+        if self.role in ("node", "generator"):
             self.bare_tests(times)
         watch.sleep_until(times["start"])
-        {"manager": self.manager, "node": self.node, "generator": self.generator}[self.role]()
+        {"manager": self.manager, "node": self.node, "generator": self.generator, "observer": lambda: None}[self.role]()
         threading.Event().wait()
 
     def bare_tests(self, times: dict[str, float]) -> None:
@@ -83,7 +87,7 @@ class Machine:
     def spawn(self, name: str, *argv: Any) -> subprocess.Popen[bytes]:
         with open(self.args.logs / f"{name}.log", "ab") as log:
             child = subprocess.Popen([str(word) for word in argv], stdout=log, stderr=log)
-        self.record.add("spawn", name=name, pid=child.pid)
+        self.record.add("spawn", name=name, pid=child.pid, argv=child.args)
         self.children.append(child)
         self.watch.picket.append(child.pid)  # it is never reaped, so its CPU time can be read after it ends
 
@@ -103,10 +107,14 @@ class Machine:
         args = self.args
         peers = ",".join(f"m{i}={host}:{MANAGER_PORT}" for i, host in enumerate(args.managers))
         self.serve(f"m{self.index}", MANAGER_PORT, "--peers", peers)
+        init = [args.picket, "init", "--managers", self.managers, "--nodes", str(len(args.nodes)), *shlex.split(args.init_flags)]
         if self.index == 0:
-            self.spawn("init", args.picket, "init", "--managers", self.managers, "--nodes", len(args.nodes),
-                       *shlex.split(args.init_flags))
+            self.spawn("init", *init)
             watch.background(self.keep_status)
+        elif args.pause_managers:
+            subprocess.run(init, check=True)  # it returns once every chain is open
+            time.sleep(1)
+            signal_manager(args.logs, "pause")
 
     def keep_status(self) -> None:
         """Keeps the newest status, from which the report learns each chain's members."""
@@ -197,11 +205,14 @@ def peak(args: argparse.Namespace) -> None:
         sys.exit(f"only {len(loaded)} of {ZONES} parts have loaded; the others will miss the peak")
 
 
-def managers(args: argparse.Namespace) -> None:
+def signal_manager(logs: Path, action: str) -> None:
     """Cells load at different speeds, so managers with a majority would move chains to the slowest, and later back."""
-    pid = next(event["pid"] for event in events(args.logs) if event["kind"] == "spawn" and event["name"] == "manager")
-    os.kill(pid, signal.SIGSTOP if args.action == "pause" else signal.SIGCONT)
-    watch.Record(args.logs / "record.jsonl").add(args.action)
+    os.kill(spawned(logs, "manager")["pid"], signal.SIGSTOP if action == "pause" else signal.SIGCONT)
+    watch.Record(logs / "record.jsonl").add(action)
+
+
+def managers(args: argparse.Namespace) -> None:
+    signal_manager(args.logs, args.action)
 
 
 def pack(args: argparse.Namespace) -> None:
@@ -215,7 +226,9 @@ def pack(args: argparse.Namespace) -> None:
 
 
 def stop(args: argparse.Namespace) -> None:
-    os.kill(events(args.logs)[0]["pid"], signal.SIGTERM)
+    for event in events(args.logs):
+        if event["kind"] in ("machine", "faults"):
+            os.kill(event["pid"], signal.SIGTERM)
 
 
 def main() -> None:
@@ -232,6 +245,7 @@ def main() -> None:
     flag("--host", required=True, help="this machine, whose role is the list that names it")
     for role in ("managers", "nodes", "generators"):
         flag(f"--{role}", type=lambda hosts: hosts.split(","), required=True, metavar="HOST,...")
+    flag("--observer", metavar="HOST", help="one more machine, which faults.py needs")
     flag("--at", type=int, required=True, help="when to begin, in Unix seconds; it is also the seed")
     flag("--folder", type=Path, required=True, help="a new folder for the data")
     flag("--picket", required=True, help="the program to measure")
@@ -239,6 +253,7 @@ def main() -> None:
     flag("--listen", default="0.0.0.0")
     for program in ("init", "node", "bench"):
         flag(f"--{program}-flags", default="", metavar="FLAGS", help=f"more flags for picket {program}")
+    flag("--pause-managers", action="store_true", help="pause all but the first once the chains are open, until `managers resume`")
     flag("--interface", default="eth0", help="the network interface whose traffic is counted")
     flag("--tunnel", default="", metavar="PROCESS", help="a process that carries the packets; its CPU time counts as sending")
     flag("--step", type=float, default=10, help="seconds for each bare test")

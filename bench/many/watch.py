@@ -17,7 +17,7 @@ import bare
 SAMPLE_SECONDS = 2
 METRICS_SECONDS = 10
 PROFILE_SECONDS = 10
-METRICS = re.compile(r"^picket_((?:keys|requests_|request_duration|reads_|small_keys_(?:bytes|missed_total)|replicas|errors"
+METRICS = re.compile(r"^picket_((?:keys|node_late|requests_|request_duration|reads_|small_keys_(?:bytes|missed_total)|replicas|errors"
                      r"|disk_(?:background|backlog|slow|sync|nearly)|clients_queued|entries_unc|tail_)\S*) (\S+)$", re.M)
 
 
