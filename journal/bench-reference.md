@@ -148,20 +148,22 @@ talks to few nodes: use as many parts as cells, or a multiple. `--own-chains` do
 were last. It first measures what the machines can do with no Picket. It needs Python 3.11 on each, and Go for the report.
 Use twelve nodes and one generator for each cell, and an odd number of cells. [The journal](where-time-goes.md) has a run on 484 machines.
 
+The managers are paused for the loading, or chains would move to the cells that load slowest. After 120 s of calm, `faults.py` [stages](real-size.md) the hot key, a dead machine, and the loss of the managers'
+majority amid its repair. Slow one node's disk yourself, from second 280 to 310. For a run with no fault, leave out `faults.py` and the observer, and give `--duration 120s`.
+
     run="bench/many/run.py --logs /dev/shm/run"
 
     # On every machine. T is a Unix time half a minute ahead, and the nodes start 40 s after it.
-    $run start --host $HOST --managers $MANAGERS --nodes $NODES --generators $GENERATORS --at $T \
-        --folder /data/picket --picket bin/picket --init-flags '--chains 4096' \
+    $run start --host $HOST --managers $MANAGERS --nodes $NODES --generators $GENERATORS --observer $OBSERVER --at $T \
+        --pause-managers --folder /data/picket --picket bin/picket --init-flags '--chains 4096' \
         --node-flags '--cache 1536MiB --feed-size 256MiB --write-window 8MiB' \
-        --bench-flags '--players 30000000 --rate 625000 --hot-shift 10s --tick 500us --warmup 15s --duration 120s --timeout 10s --patience 5m' &
-
-    # On the second and third managers, as soon as the chains are open. Otherwise chains move to the cells that load slowest.
-    picket init --managers m1:7100,m2:7100,m3:7100 --nodes 444 --chains 4096 && sleep 1 && $run managers pause
+        --bench-flags '--players 30000000 --rate 625000 --hot-shift 10s --tick 500us --warmup 15s --duration 340s --timeout 10s --patience 5m' &
 
     $run wait loaded                  # on the generators
-    $run managers resume              # on those two managers
+    $run managers resume              # on the second and third managers
     $run peak --at $T2                # on the generators, with a time a few seconds ahead
+    bench/many/faults.py --logs /dev/shm/run --at $((T2 + 15)) --dead $DEAD --cut $CUT1,$CUT2,$CUT3 \
+        --lab bin/picket-lab --record /data/record &  # on the observer, the managers and those four nodes
     $run wait exit                    # on the generators
     $run pack --to $HOST.tar.xz       # on every machine, and then: $run stop
 

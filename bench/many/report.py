@@ -76,7 +76,8 @@ class Run:
         self.start = phase("start", start, self.cells, lambda node, _: node.last("ready"))
         self.load = phase("load", load, self.cells, lambda _, generator: generator.last("loaded"))
         self.peak = phase("peak", peak, measured, lambda _node, _generator: peak + self.calm if self.calm else check)
-        self.check = phase("check", check, measured, lambda _, generator: generator.last("exit"))
+        checked = [cell for cell in measured if cell.generator.events["exit"]]
+        self.check = phase("check", check, checked, lambda _, generator: generator.last("exit"))
 
     def cell_of(self, generator: Machine) -> Cell:
         names = self.status["cells"][generator.about["index"]]["nodes"]
@@ -328,7 +329,7 @@ def main() -> None:
     args = parser.parse_args()
     run = Run(args.archives, args.picket)
     print_bare(run)
-    for phase in (run.start, run.load, run.peak, run.check):
+    for phase in (phase for phase in (run.start, run.load, run.peak, run.check) if phase.cells):
         print_phase(run, phase)
         if phase is run.peak:
             print_requests(run)
