@@ -195,5 +195,20 @@ About 1,150 lines more, and 450 of tests.
 ## Tested by someone else
 
 The second pass's pace [starved cold reads](#pacing-the-crowd-which-was-removed), and was removed. The fetch in the event loop then met kills, pauses and a roll, with [no wrong answer](read-tail.md#tested-by-someone-else), on tmpfs only.
-The crowd's trial had one core for its five nodes, and finished with neither build. So **what the fetch in the loop does to active players without the pace is not measured.**
+The crowd's trial had one core for its five nodes, and finished with neither build. A smaller one follows.
 Not tried: a real or hanging disk, and the speed of a backup or a ledger's check.
+
+### Beside a crowd, the active players are worse off than before
+
+Five nodes shared two cores of a busy machine (load average 38 to 56), with their tables on tmpfs. There were 1,000 active players at 30,000 operations a second, and an offer of 4,000 logins a second.
+This is **not the full trial:** its first run outlasted the 130 s that it was given, so these have 25,000 players in place of 100,000, caches of 16 MiB in place of 32, and 9 s in place of 12.
+The order was after, before, before, after, after, before. Every ledger was correct, no request failed, and both cores were full.
+
+| | Reads late | Writes late | Reads' p99 in the median second, ms | Logins a second | Fetches a second |
+|---|---|---|---|---|---|
+| Before (`eba6c2f8`) | 75, 66, 43% | 83, 66, 44% | 64, 49, 37 | 3,324, 2,659, 2,903 | 7,407, 7,199, 8,463 |
+| After (`13c2ede3`) | **85, 81, 88%** | **91, 84, 94%** | 87, 67, 75 | 2,902, 3,044, 3,051 | 6,104, 6,322, 5,934 |
+
+Both miss the goal of 5% by far, and each run after was worse than each before, at about the same rate of logins.
+The builds differ in more than the fetch in the loop, and none was run with only that switched off, so **the cause is not shown.**
+The fetch is the suspect, since the loop does not give way as the readers do (reasoned). A crowd with cores to spare, and the control, were not run.
