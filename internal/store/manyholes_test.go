@@ -21,6 +21,13 @@ func (e earlierRelease) Ask(ctx context.Context, node string, need Need) (Supply
 	return e.group.Ask(ctx, node, need)
 }
 
+// untimed stops the clock that cuts the stores' answers short, so that a count of questions is the same on a slow machine.
+func untimed(stores ...*testStore) {
+	for _, s := range stores {
+		s.since = func(time.Time) time.Duration { return 0 }
+	}
+}
+
 //ci:long
 func TestALargeTableCostsOnlyItsOwnKeys(t *testing.T) {
 	t.Parallel()
@@ -60,6 +67,7 @@ func TestALargeTableCostsOnlyItsOwnKeys(t *testing.T) {
 		if lost := s.expectTruth(1, log); lost != own {
 			t.Errorf("%s: %d keys are lost, and the table had %d", how, lost, own)
 		}
+		untimed(s, peer)
 		asked := 0
 		if must(t, s.tryMend(watched{group{s, peer}, func(Supply) { asked++ }})); asked > own/100 {
 			t.Errorf("%s: mending took %d questions", how, asked)
@@ -142,6 +150,7 @@ func TestAPeerNamesManyOfItsHolesInOneAnswer(t *testing.T) {
 	other.Chain(1).writeBack()
 	other.engine.Lose(1, engine.Span{From: []byte("d"), To: fmt.Appendf(nil, "d%04d", keys-10)})
 	other.Chain(1).forgetCached()
+	untimed(peer, other)
 	asked := 0
 	if s.tryMend(watched{group{peer, other}, func(Supply) { asked++ }}) == nil || asked > keys/100 {
 		t.Errorf("mending took %d questions", asked)

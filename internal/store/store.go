@@ -105,6 +105,8 @@ type Events interface {
 type Store struct {
 	opts  Options
 	cores int // GOMAXPROCS, before the node fits that to its load
+	// since measures an answer against maxSupplyTime.
+	since func(time.Time) time.Duration
 
 	flushingAtPace sync.Mutex // see Chain.FlushAtPace
 	lock           io.Closer
@@ -160,7 +162,7 @@ type Store struct {
 
 // Open opens the data folder, or creates it. Reads go to the disk until Warm has run.
 func Open(opts Options) (*Store, error) {
-	s := &Store{opts: opts.withDefaults(), cores: runtime.GOMAXPROCS(0), chains: map[view.ChainID]*Chain{}}
+	s := &Store{opts: opts.withDefaults(), cores: runtime.GOMAXPROCS(0), since: time.Since, chains: map[view.ChainID]*Chain{}}
 	s.large, s.writeBacks.semaphore = newLargeKeys(s.opts.largeKeyBytes()), make(chan struct{}, maxWriteBacks)
 	s.sharing.Store = s
 	s.newcomers = newNewcomers(s.opts.smallKeyBytes())

@@ -164,7 +164,7 @@ func (c *Chain) supplyKeys(need Need) Supply {
 	}
 	supply, began := Supply{Keys: need.Keys, At: state.at, Tip: c.log.Tip()}, time.Now()
 	for i, key := range need.Only {
-		if i > 0 && (len(supply.Puts) >= maxSupplyBytes || time.Since(began) > maxSupplyTime) {
+		if i > 0 && (len(supply.Puts) >= maxSupplyBytes || c.store.since(began) > maxSupplyTime) {
 			supply.Keys = need.Keys.Before(key.From)
 			break
 		}
@@ -184,7 +184,7 @@ func (c *Chain) supplyKeys(need Need) Supply {
 // supplyPastHoles names many holes in one answer. A lost table can leave a million, with a question's round trip for each.
 func (c *Chain) supplyPastHoles(state *pinned, need Need) Supply {
 	supply, began := c.supplySpan(state, need), time.Now()
-	for size := len(supply.Puts); supply.DamageEnds != nil && size < maxSupplyBytes && time.Since(began) < maxSupplyTime; {
+	for size := len(supply.Puts); supply.DamageEnds != nil && size < maxSupplyBytes && c.store.since(began) < maxSupplyTime; {
 		lost := need.Keys.Before(supply.DamageEnds)
 		if !supply.Keys.IsEmpty() {
 			lost.From = supply.Keys.To
