@@ -572,4 +572,4 @@ An idle node among the 100 takes 1.2 to 1.5% of a core. The target is 2%.
 ### Not measured on this build
 
 Earlier builds have figures for [scripts](scripts.md), [blocking reads](blocking-reads.md#measured), [greedy clients](speed-history.md#beside-greedy-clients)
-and [thirty minutes](speed-history.md#thirty-minutes). No run of thirty minutes has kept the limits.
+and [thirty minutes](speed-history.md#thirty-minutes). No run of thirty minutes has kept the limits, nor did [a later one](thirty-minutes.md).
