@@ -59,7 +59,7 @@ One machine is looked at first, for its disk and its firewall. The whole script 
 
 **All 111 ledgers were correct:** 212 million operations, and then every byte of 30 million players. No request failed in the calm 120 s.
 
-**Stepping aside was never idle.** From 9 to 13 nodes were aside throughout the calm, and there were 63 steps aside in all. Most were for want of cores.
+**Stepping aside was never idle.** From 9 to 13 nodes were aside throughout the calm, and there were 62 steps aside in all. Most were for want of cores.
 Yet each of the five cells with the slowest writes had such a node, and their p99 was 183 to 228 ms. We did not find why the writes stayed slow. Of 167 seconds in which a cell had a request of over 250 ms, a bare probe explains one.
 
 ### The traffic between zones
@@ -74,7 +74,7 @@ With two thirds of the clients' 55 MB/s of writes, about **0.21 GB/s** cross zon
 | 120 | **The hot key,** twice, at 49,100 writes a minute, with its five members saturated by readers | Every read was current. It kept **57 and 75%** of its read rate, or 368,000 and 526,000 a second. Its writes had a p99 of 48 ms | |
 | 175 | **A dead machine:** its packets were dropped, and its node killed. An operator declared it lost at 190 | **Its chains' writes waited up to 14 s,** against 1.0 in the rehearsal. 846 reads failed. While its replicas were copied, the cell's p99 was 71 ms for reads and 165 for writes | Its 46 chains were whole 49, 92 and 128 s after the death. The next fault fell in that time, and took another node of the cell |
 | 202 | **The moment.** One manager was killed, and three machines were cut off from all but the clients. The leader was killed as it logged 92 removals | For 20 s, **489 chains refused writes,** in ten cells. 53,000 reads failed, or 0.4%, all in the two cells that had lost a member | A manager restarted at 222, and one led 0.7 s later. **Every cell's last refusal for want of a member came within 2 s** |
-| 281 | **A sick disk,** held to 200 operations a second for 30 s | No request failed. The cell's writes had a p99 of 143 ms, against 51 before, and the worst took 342 | It was aside at second 282.5. It came back 1.8 s later, still sick, and left again after 1.1 s |
+| 281 | **A sick disk,** held to 200 operations a second for 30 s | No request failed. The cell's writes had a p99 of 143 ms, against 51 before, and the worst took 342 | It was aside within 1.5 s. It came back 1.8 s later, still sick, and left again after 1.1 s |
 
 - **The moment was milder than the brief's in one way.** The leader died before any node had heard of the 92 views, so **no chain had members in different views.** They were committed or not, as the next leader would find.
   The two members that were cut off held no lease. The third had already stepped aside. In the rehearsal, on `eba6c2f8`, 65 chains did have two views, and 9 had two heads. No old view had a lease there.
@@ -93,7 +93,7 @@ Two claims failed: 11,523 attempts were refused for want of disk, and so 34 chai
 Each disk had about 3.5 GB to spare above its reserve, and a dead node's repair needs 1.5. But two nodes of one cell stepped aside together. The chains that had lost both were repaired at once, and the managers then moved replicas about.
 **From second 120 to the end, that cell answered `NOSPACE` to much of its writes,** and one waited 80 s. The dead machine's cell did so from second 294, and a third from 316. Later, nodes that had been aside for five minutes were replaced too.
 
-In all, one dead machine and 63 steps aside led to **2,433 copies, of which about 1,900 only moved a replica.** Four minutes after the peak, 25 disks were nearly full, and the copying went on to the end.
+In all, one dead machine and 62 steps aside led to **2,433 copies, of which about 1,900 only moved a replica.** Four minutes after the peak, 25 disks were nearly full, and the copying went on to the end.
 A replica that leaves a node leaves its saves there as garbage until a sweep, and the managers count that as room (reasoned). These disks were 76% full of live data, which the [sizing](../docs/run/scaling.md) avoids.
 
 ## What failed before the run
