@@ -14,6 +14,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [after-07516e4a](after-07516e4a.md): the testing of that release and of its fixes, what the fixes cost, and the untried leads
 - [where-time-goes](where-time-goes.md): 1.5 TB on 484 machines: each phase beside its limit, and why the last were last
 - [twenty-one-machines](twenty-one-machines.md): the new core beside the last release on real machines: nothing halved, and how stepping aside fared
+- [real-size](real-size.md): 1.5 TB on 485 machines, with faults: no wrong answer, no gain in speed, and disks that repairs filled
 - [after-e1856781](after-e1856781.md): ending that release's known losses: what it cost, what is left, and the untried leads
 - [no-fix](no-fix.md): the losses and wrong answers that no system could avoid, each with its proof
 - [noise](noise.md): the drills on a host that freezes processes and holds syncs
@@ -145,6 +146,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [batching-details](batching-details.md): when a node batches writes, reads and input
 - [code-paths](code-paths.md): the calls that a write, a read and a failover make, and a node's goroutines, kept current
 - [read-path](read-path.md): reads that are gathered, and answered from the cache in place
+- [read-tail](read-tail.md): a trace of the slowest reads, and a helper for each round's burst
 - [short-reads](short-reads.md): reads from the input's bytes to the output's, and an index in the cached record
 - [import-and-expiry-rates](import-and-expiry-rates.md): overlapped pages, and a pace of expiry that follows the load
 - [scan](scan.md): which keys an address must return, when chains overlap and clients expect shards
@@ -209,5 +211,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [independent-record-of-ac0b7be9](independent-record-of-ac0b7be9.md): nine recorded runs under faults, and the crash that one found
 - [independent-record-of-9a9ed2db](independent-record-of-9a9ed2db.md): eleven recorded runs under faults, of which three failed
 - [limit](limit.md): a prototype carries the peak at 1.7 µs an operation, and what each of its choices gains
-- [new-core](new-core.md): all the steps toward that limit together: a quarter more work, where four times was the aim, and what is in the way
+- [new-core](new-core.md): all the steps toward that limit together, where four times the work was the aim, and what is in the way
+- [final-figures](final-figures.md): every run behind the manual's figures, the last table of where the time goes, and Valkey's best set-up
+- [thirty-minutes](thirty-minutes.md): the peak with real saves, minute by minute; five minutes kept both limits
 - [roofline](roofline.md): what the hardware allows, against what a node takes

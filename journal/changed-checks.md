@@ -534,3 +534,20 @@ A longer wait in `awaitEven`, and more cores for `TestALeavingNodeSendsItsClient
 | `TestTheFeedReloadsItsAuthority` | Counted `"first"`, which a line now has twice, as its key and its tag. It counts `["SET","first",` | Second reader, who ran it: as strict. A line that is repeated or missing still fails it |
 | The tests that run the manual's examples | Unchanged, but the shorter manual has fewer examples: the guide lost its drop, `WATCH`, `XREAD BLOCK` and some repeats and reads | They send fewer commands |
 | `TestALostCountOfKeysStopsNoWrite` | Waits 2 s while the damage lasts ([why](bugs/blind_spot_look_stops_damaged_node.md)) | Stricter, by the author's own account |
+
+## With the last mends before the real size
+
+| Check | Change | Second reader |
+|---|---|---|
+| `TestTheOtherChainsAreRescuedAmidAMergeWhoseSourceIsDown` | The rescue gives `--spare-rows`, and `--partial` alone must refuse | As strict: the same fault and assertion |
+| Four tests of a transfer's failed script | Their errors are literals, since a computed one is no longer kept | As strict: the errors are still longer than the cut, and still have the word that must be hidden |
+| `gauge_both_swaps_held.py` | Became `TestTheOlderSwapIsDoneThoughItsHomeFailsOver` | **Narrower:** it has no real nodes. It fails without the mend. 6,583 rings of swaps held on real processes, in runs that CI does not repeat |
+| `TestTheRestoreOfALostSplitNamesTheWritesThatItLeavesOut`, which is new | Kills the manager only once the archive has a file of the new chain. It had failed when the archive was paused then | As strict in its faults and assertions. It no longer meets an archive that has not heard of the target, which is a known issue |
+| `finishUnseen`, `carryAll`, `mendlog_test.go` | Follow their helpers' new shapes | No step changed. The last is the author's own account |
+| `star_head_fills_its_link.py` | Floods every chain. Its old case is its `--control`, and the old control is gone | As strict: that case holds, and fails on `eba6c2f8`. CI has only unit tests and `TestSeedsWithFullLinks` |
+| Two tests of a crowd's pace | Went with [the pace](cold-players.md#pacing-the-crowd-which-was-removed), which was never released | **Narrower:** no test shows that active players are protected from a crowd, and they are not |
+| The story of stepping aside | Has 15 scenes, not 13. Four mutants of A1 patch rewritten lines, and "less work is no cure" is caught by seed 217, not 73 | All 351 mutants were caught in the tester's run |
+| `TestAPeerNamesManyOfItsHolesInOneAnswer`, `TestALargeTableCostsOnlyItsOwnKeys` | Stop the clock that ends an answer ([why](bugs/count_of_questions_goes_by_the_clock.md)) | CIREAD |
+| test/record, after a chain's restore | Follows status's remedy for a lost retired chain, and names all lost chains in one command | As strict, by reading: it wants the same clean status |
+| test/record, when all nodes start on old disks | Runs `picket node lost` for the disks that it replaced | By reading: the same checks of data, and the same 40 s. **It no longer wants such a chain to resume by itself,** which the changelog lists as a break |
+| test/record's checker | Passes over the transfers of `receipts.py`, which checks them itself | As strict, by reading |
