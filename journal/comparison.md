@@ -28,7 +28,7 @@ player, which makes that one round trip with no conflicts. Several back ends sha
 
 ## Not done
 
-The number of Redis shards (one for every two cores) is a guess, not the result of a sweep; `--redis-shards` changes it.
+The default number of shards (one for every two cores) is a guess. [A later search](final-figures.md#valkeys-best-set-up-measured) found that fewer cost Valkey less.
 
 ## Kvrocks
 
