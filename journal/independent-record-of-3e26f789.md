@@ -3,7 +3,7 @@
 [test/record](../test/record) noted what clients sent and got under faults, and checked that with its own model. A second recorder, the shop's, uses no feed.
 Whoever ran them wrote none of the product's code. The aim was where the star's commit, stepping aside and proofs of exit meet moves, transfers, regions, backups and a roll from `e1856781`.
 
-**All twelve runs of `3e26f789` held. Their 2,509,941 requests show no lost or doubled write, and no stale read.**
+**Thirteen runs of `3e26f789` held, and one stopped on a wrong setting. Their 2,553,092 requests show no lost or doubled write, and no stale read.**
 Before that, 4 of 26 runs failed, and two more ended without a verdict. Each was traced to the script, and all are [below](#the-failures).
 Two or three runs shared four or five cores of a crowded host, with their data in memory, so nothing here speaks of speed. Each seed was chosen before its run.
 
@@ -21,7 +21,7 @@ Two or three runs shared four or five cores of a crowded host, with their data i
 | A request ID applies once, and a repeat or `OUTCOME` gets the first reply | Brief; promise 5 | Held |
 | A transfer takes effect on all sides once, or on none, and ends | Promise 6 | Held. Its 15 s were not timed |
 | A replacement misses no write, and a hot key is read rightly | Brief | Held, at megabytes and not 5 GB |
-| A node that returns on an old or empty disk gives no wrong answer | Assumptions | Held for empty disks. Old ones were drawn only in run 1207 |
+| A node that returns on an old or empty disk gives no wrong answer | Assumptions | Held for empty disks. **Old disks were not checked:** only the failed run 1207 drew one |
 | One connection's commands on a slot keep their order | Pipelines | Held |
 | The feed has no gap or repeat, also through moves. Nothing expires early | Feed; expiry | Held |
 | A backup, or an archive's cut, is one instant. A restore keeps the request IDs | Backup | Held |
@@ -67,6 +67,8 @@ Most also split or merged chains. "Tools" are the feed's reader, backups and an 
 | 1314 | 5; the shop, from `e1856781`'s folders | `behead`, `crashes`; four restores | | 263,221 | Held |
 | 1315 | 7 | An outage with two members cut off | | 39,158 | Held |
 | 1316 | 5 | All nodes killed once. It was meant for old disks, but ended before any returned | | 28,532 | Held |
+| 1317 | 5 | Two empty disks. It too was meant for old ones, and drew none | | 43,151 | Held |
+| 1318 | 5 | Nothing: `SIZES` left the script no number of chains to go to | | | **No verdict** |
 
 ### What looked wrong
 
