@@ -21,8 +21,8 @@ func (e earlierRelease) Ask(ctx context.Context, node string, need Need) (Supply
 	return e.group.Ask(ctx, node, need)
 }
 
-// untimed stops the clock that cuts the stores' answers short, so that a count of questions is the same on a slow machine.
-func untimed(stores ...*testStore) {
+// stopClocks stops the clock that cuts the stores' answers short, so that a count of questions is the same on a slow machine.
+func stopClocks(stores ...*testStore) {
 	for _, s := range stores {
 		s.since = func(time.Time) time.Duration { return 0 }
 	}
@@ -67,7 +67,7 @@ func TestALargeTableCostsOnlyItsOwnKeys(t *testing.T) {
 		if lost := s.expectTruth(1, log); lost != own {
 			t.Errorf("%s: %d keys are lost, and the table had %d", how, lost, own)
 		}
-		untimed(s, peer)
+		stopClocks(s, peer)
 		asked := 0
 		if must(t, s.tryMend(watched{group{s, peer}, func(Supply) { asked++ }})); asked > own/100 {
 			t.Errorf("%s: mending took %d questions", how, asked)
@@ -150,7 +150,7 @@ func TestAPeerNamesManyOfItsHolesInOneAnswer(t *testing.T) {
 	other.Chain(1).writeBack()
 	other.engine.Lose(1, engine.Span{From: []byte("d"), To: fmt.Appendf(nil, "d%04d", keys-10)})
 	other.Chain(1).forgetCached()
-	untimed(peer, other)
+	stopClocks(peer, other)
 	asked := 0
 	if s.tryMend(watched{group{peer, other}, func(Supply) { asked++ }}) == nil || asked > keys/100 {
 		t.Errorf("mending took %d questions", asked)
@@ -207,5 +207,37 @@ func TestKeysThatNobodyHasHoldUpNoOtherChainsMending(t *testing.T) {
 		if ctx.Err() != nil {
 			t.Fatal("it has not been mended")
 		}
+	}
+}
+
+// An answer that is out of time ends early, but not empty, and claims no key that it has not looked at.
+func TestAnAnswerThatIsOutOfTimeEndsEarly(t *testing.T) {
+	t.Parallel()
+	log := []kv.Entry{entry(1)}
+	var keys engine.Spans
+	for i := range 5 {
+		key := fmt.Sprint("d", i)
+		log[0].Effects.Add(put(key, "", noise(i, 8)))
+		keys = append(keys, engine.SpanOf([]byte(key)))
+	}
+	s, peer := storeWith(t, log), storeWith(t, log)
+	peer.Chain(1).writeBack()
+	peer.engine.Lose(1, keys[1])
+	peer.engine.Lose(1, keys[3])
+	all := engine.Span{From: keys[0].From, To: keys[4].To}
+	for name, need := range map[string]Need{"keys": {Chain: 1, Keys: all, Only: keys}, "holes": {Chain: 1, Keys: all, PastHoles: true}} {
+		stopClocks(peer)
+		if supply := peer.Supply(need); !supply.Keys.Has(keys[4].From) || len(supply.Lost) != 2 {
+			t.Errorf("%s, in time: it supplies %q without %q", name, supply.Keys, supply.Lost)
+		}
+		peer.since = func(time.Time) time.Duration { return 2 * maxSupplyTime }
+		if supply := peer.Supply(need); !supply.Keys.Has(keys[0].From) || supply.Keys.Has(keys[1].From) || len(supply.Lost) > 0 {
+			t.Errorf("%s, out of time: it supplies %q without %q", name, supply.Keys, supply.Lost)
+		}
+	}
+	must(t, s.Chain(1).Disown(t.Context()))
+	s.tryMend(group{peer})
+	if lost := s.expectTruth(1, log); lost != 2 {
+		t.Errorf("%d keys are lost, and the peer lacks 2", lost)
 	}
 }

@@ -4,4 +4,4 @@
 
 **Why.** A peer ends an answer after half a second, so that the asker does not give up. The count therefore measured the machine.
 
-**The mend.** That test and `TestALargeTableCostsOnlyItsOwnKeys` stop the clock that ends an answer. Their limits are as they were. They no longer fail if an answer is only slow.
+**The mend.** That test and `TestALargeTableCostsOnlyItsOwnKeys` stop the clock that ends an answer. Their limits are as they were. They no longer fail if an answer is only slow. `TestAnAnswerThatIsOutOfTimeEndsEarly` now tests the cut itself.
