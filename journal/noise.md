@@ -56,6 +56,16 @@ a refusal from the start of the outage. Neither claim has been changed.
 
 **Lines.** About 380 in the drills for the noise, the probes and the end of a failure.
 
+## A stalled disk in CI
+
+`TestFollowerBehindTheNodesRaisesNoAlarm` once waited its whole minute for a drain. The host was taking 1.1 of its three cores, and a bare sync took up to 3.4 s.
+
+- **The first 44 s were the disk's.** One write of the leader's hung for 3 s, so it gave way, and the election took 19 s. A note's "closed pipe" is only its limit of 600 ms: the holder finishes, and answers the retry.
+- **The last 15 s were [the product's](bugs/slow_commit_is_held_against_learners.md),** which is mended. The test is unchanged.
+- **The 19 GB that came and went are most likely `audit/store`'s.** They were back within seconds of its end, a minute after the stall. A passing run had the same dip, of 16 GB, with no sync over 140 ms.
+- **What stalled the disk is not proved.** At about that time the audit began to copy two nodes' folders, for its old disks. That episode took over 30 s, and 15 s in an earlier run.
+  Nothing points to the shrinking of removed files, but no run has gone without it on so starved a host.
+
 ## The stalls
 
 Every drill pins a probe to each of its cores, in a process of its own, and notes each stall of 50 ms or more. The simulator plays the same faults,

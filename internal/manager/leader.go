@@ -157,6 +157,7 @@ func (m *manager) decide(ctx context.Context, choose func(*state, sight) (decisi
 	if err := await(ctx, future); err != nil {
 		return err
 	}
+	m.observer.committed(before, began)
 	if void, ok := future.Response().(error); ok {
 		return void
 	}

@@ -49,6 +49,12 @@ func (o *observer) hearStored(by string, s *plan.State) {
 	o.seen.HearStored(by, s)
 }
 
+func (o *observer) committed(s *plan.State, began time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.seen.Committed(s, began, time.Now())
+}
+
 // sight is the observer's knowledge, lent for the length of one call.
 type sight struct {
 	seen     *plan.Observations

@@ -12,6 +12,7 @@ import (
 // starts afresh (M1). It is not safe for concurrent use.
 type Observations struct {
 	began           time.Time
+	heldUpUntil     time.Time // when a very slow commit last ended
 	scannedAt       time.Time // when a node last reported a scan
 	nodes           map[string]*heard
 	histories       map[string]view.History
@@ -189,6 +190,13 @@ func (o *Observations) Hear(report *view.NodeReport, now time.Time) {
 func (o *Observations) HearHistory(node string, h view.History) {
 	o.idle = o.idle && o.histories[node].Version == h.Version
 	o.histories[node] = h
+}
+
+// Committed records how long a decision took to commit. No node could act on it meanwhile, so a long wait must not count against a learner.
+func (o *Observations) Committed(s *State, began, ended time.Time) {
+	if ended.Sub(began) >= (stuckAfter / 2).of(s.Settings.Lease) {
+		o.heldUpUntil = ended
+	}
 }
 
 // Disconnect records that the node's connection to the leader has closed. Calling

@@ -163,7 +163,7 @@ func (c *draft) stuck(l Learner) bool {
 	if t := c.lastWordOf(n); t != nil && !c.passed(t.gainedAt, stuckAfter) {
 		return false
 	}
-	return n.heard != nil && c.exceeds(c.leading, stuckAfter) && c.passed(l.Since, stuckAfter) && c.passed(n.heard.copyingAt, stuckAfter)
+	return n.heard != nil && c.exceeds(c.deciding, stuckAfter) && c.passed(l.Since, stuckAfter) && c.passed(n.heard.copyingAt, stuckAfter)
 }
 
 // bestSource returns the idlest of those in the node's own region, if there are any.

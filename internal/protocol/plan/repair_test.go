@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,6 +78,46 @@ func TestAChainYieldsToAShorterOneOnlyForAWhile(t *testing.T) {
 	c.run(2 * step)
 	if begun, _ := c.copying(4); begun == 0 {
 		t.Error("the chains that lack one member still yield")
+	}
+}
+
+// The round after a commit comes before the nodes can have answered it.
+func TestASlowCommitIsNotHeldAgainstALearner(t *testing.T) {
+	c := settled(t, 1, 6, 0)
+	lease := c.state.Settings.Lease
+	c.do("drain", c.state.Chains[0].View.Nodes()[:1])
+	var decision []Change
+	for !slices.ContainsFunc(decision, func(change Change) bool { return change.Chain != nil && len(change.Chain.Learners) > 0 }) {
+		if c.now.Sub(c.began) > time.Hour {
+			t.Fatal("no copy was started")
+		}
+		c.apply(decision)
+		c.now = c.now.Add(step)
+		c.report()
+		c.spreadBars()
+		decision = Next(c.state, c.seen, c.now)
+	}
+	began := c.now
+	for c.now.Sub(began) <= stuckAfter.of(lease) {
+		c.now = c.now.Add(step)
+		c.report()
+	}
+	c.apply(decision)
+	c.seen.Committed(c.state, began, c.now)
+	learner := c.state.Chains[0].Learners[0].Node
+	overdue := func() bool { return !c.state.Standings[learner].Overdue.IsZero() }
+	if c.apply(Next(c.state, c.seen, c.now)); overdue() {
+		t.Fatalf("the chain gave up on %s, which had only just been told", learner)
+	}
+
+	// One that then gets nowhere is given up as ever, however many quick commits there are.
+	c.byName[learner].trails = 1000
+	for range int(stuckAfter) + 2 {
+		c.run(lease)
+		c.seen.Committed(c.state, c.now.Add(-lease), c.now)
+	}
+	if !overdue() {
+		t.Errorf("the chain still waits for %s", learner)
 	}
 }
 

@@ -16,7 +16,8 @@ type planner struct {
 	settings view.Settings
 	now      time.Time
 	leading  time.Duration
-	nodes    []*node // sorted by name
+	deciding time.Duration // since the election, or the last very slow commit
+	nodes    []*node       // sorted by name
 	byName   map[string]*node
 	// chains is indexed by ID, unless narrow says that it has only those of the cells that are awake.
 	chains  []*draft
@@ -102,6 +103,7 @@ func survey(s *State, seen *Observations, now time.Time) *planner {
 
 func surveyNodes(s *State, seen *Observations, now time.Time) *planner {
 	p := &planner{settings: s.Settings, now: now, leading: now.Sub(seen.began), byName: make(map[string]*node, len(s.Nodes))}
+	p.deciding = now.Sub(later(seen.began, seen.heldUpUntil))
 	machines, zones := map[string]*domain{}, map[string]*domain{}
 	p.regions = map[string]*domain{}
 	nodes := make([]node, len(s.Nodes))
