@@ -62,7 +62,7 @@ a refusal from the start of the outage. Neither claim has been changed.
 
 - **The first 44 s were the disk's.** One write of the leader's hung for 3 s, so it gave way, and the election took 19 s. A note's "closed pipe" is only its limit of 600 ms: the holder finishes, and answers the retry.
 - **The last 15 s were [the product's](bugs/slow_commit_is_held_against_learners.md),** which is mended. The test is unchanged.
-- **The 19 GB that came and went are most likely `audit/store`'s.** They were back within seconds of its end, a minute after the stall. A passing run had the same dip, of 16 GB, with no sync over 140 ms.
+- **The 19 GB that came and went are most likely `audit/store`'s.** They were back within seconds of its end, a minute after the stall. A passing run from before files were shrunk had the same dip, of 16 GB, with no sync over 140 ms.
 - **What stalled the disk is not proved.** At about that time the audit began to copy two nodes' folders, for its old disks. That episode took over 30 s, and 15 s in an earlier run.
   Nothing points to the shrinking of removed files, but no run has gone without it on so starved a host.
 
