@@ -59,7 +59,7 @@ One machine is looked at first, for its disk and its firewall. The whole script 
 
 **All 111 ledgers were correct:** 212 million operations, and then every byte of 30 million players. No request failed in the calm 120 s.
 
-**Stepping aside was never idle.** From 9 to 13 nodes were aside throughout the calm, and there were 62 steps aside in all. Most were for want of cores.
+**Stepping aside was never idle.** From 9 to 13 nodes were aside throughout the calm, and there were 62 steps aside in all. Of those, 41 were starved of CPU, 11 slow to answer, 7 had a slow or stalled disk, and 3 had their cores stolen.
 Yet each of the five cells with the slowest writes had such a node, and their p99 was 183 to 228 ms. We did not find why the writes stayed slow. Of 167 seconds in which a cell had a request of over 250 ms, a bare probe explains one.
 
 ### The traffic between zones
@@ -80,7 +80,7 @@ With two thirds of the clients' 55 MB/s of writes, about **0.21 GB/s** cross zon
   The two members that were cut off held no lease. The third had already stepped aside. In the rehearsal, on `eba6c2f8`, 65 chains did have two views, and 9 had two heads. No old view had a lease there.
 - **It was harsher in another.** 397 chains already lacked a member, and 36 were being copied. About 350 of them lacked it only because a node had stepped aside. So **stepping aside makes an outage of the managers several times as wide.**
 - **The death was slow because the leader was.** From about second 170 to 195 it decided only every 2.5 s, and mostly did not answer `picket status`. It quarantined the node after 3.5 s, and issued the views after 11.
-  It was using 0.7 of its two cores. It was then moving replicas off full disks, so its search for room is the first suspect (reasoned). Our own asking for the status may have added to it.
+  It was using 0.7 of its two cores. It was then moving replicas off full disks, and [its search for room](#the-leaders-search-for-room) is the likely cause. Our own asking for the status may have added to it.
 - The generators dropped 149,000 writes unsent, two thirds of them in the cell below.
 
 ### The recording clients' verdict: failed
@@ -96,6 +96,15 @@ Each disk had about 3.5 GB to spare above its reserve, and a dead node's repair 
 In all, one dead machine and 62 steps aside led to **2,433 copies, of which about 1,900 only moved a replica.** Four minutes after the peak, 25 disks were nearly full, and the copying went on to the end.
 A replica that leaves a node leaves its saves there as garbage until a sweep, and the managers count that as room (reasoned). These disks were 76% full of live data, which the [sizing](../docs/run/scaling.md) avoids.
 
+### The leader's search for room
+
+`BenchmarkFullDisks` has the planner alone, with the same nodes, chains and fullness, three cells nearly full and one node with much room. **A round took 980 ms of CPU,** 94% of it in looking for better places for replicas.
+Every disk over 70% full counts as filling, so the planner tried every node for nearly every replica. Yet such a replica may leave its cell only if its disk is also fuller than the others.
+It now asks that first, and **the round takes 96 ms.** In a later round, with the roomy node's window full, the gain was only from 100 to 60 ms.
+
+No decision changes. Both builds made the same 9,000 changes in 158 rounds of two such histories, and chose the same node in every search of the package's tests.
+That this caused the run's 2.5 s is reasoned: the leader was not profiled, and the run was not repeated.
+
 ## What failed before the run
 
 | | What happened | What we did |
@@ -110,7 +119,7 @@ The machines were held for 748 core-hours: 56 for rehearsals, 87 for starting, a
 ## What stands in the way
 
 1. **Repairs and balancing fill disks that had room.** A copy that repairs nothing should go only where there is real room, and a full disk should not cause more copies. 1,900 moves for 46 lost replicas is the measure.
-2. **The leader can take seconds to decide.** One failover took 11 s, where the aim is 1.5. It needs a profile with 4,096 chains and some full disks, which one machine can give.
+2. **The leader can take seconds to decide.** One failover took 11 s, where the aim is 1.5. [One cause](#the-leaders-search-for-room) has since been removed, but no large cluster has confirmed it.
 3. **Stepping aside did not shorten the tail here,** and it costs copies, and writes during an outage. The writes' p99 is 19 times their limit.
 4. **A lightly loaded node is no cheaper.** It still makes 0.9 writes to its disk and handles four packets for each operation. The same work takes 20 µs on [21 nodes](twenty-one-machines.md), so run few large ones.
 5. **These machines cannot show the rest.** Their bare echo misses the reads' limit six times over, and 500 of them cannot hold 2 TB. That needs about 21 machines with large disks and cores of their own.

@@ -222,7 +222,7 @@ func (r replacement) gains(to *node) bool {
 	case from.cell != r.cell && to.cell == r.cell:
 		return !r.overfills(from, to)
 	case from.cell == r.cell && to.cell != r.cell:
-		return from.filling() && r.norms[diskGauge].excess(&from.gauged, diskGauge, 0) > 0 && (!r.cell.shifting || from.full()) && r.relieves(from, to)
+		return r.spills() && r.relieves(from, to)
 	case r.cell.shifting && !from.filling():
 		return false
 	case r.cell.mean > 0 && (float64(from.replicas) <= r.cell.mean || float64(to.replicas) >= r.cell.mean):
@@ -230,6 +230,11 @@ func (r replacement) gains(to *node) bool {
 	default:
 		return r.evens(replicaGauges, from, to, from.replicas, to.replicas)
 	}
+}
+
+// spills reports whether the member's disk is reason enough to leave the cell. It is not if all disks are filling alike.
+func (r replacement) spills() bool {
+	return r.from.filling() && r.norms[diskGauge].excess(&r.from.gauged, diskGauge, 0) > 0 && (!r.cell.shifting || r.from.full())
 }
 
 // fitsInCell reports whether the chain's cell has a better node, though that may have to wait for a window.
@@ -240,7 +245,7 @@ func (r replacement) fitsInCell() bool {
 // betterThan returns a node that should take from's place now, or nil. Unlike a repair, a move waits for one in the cell.
 func (c *draft) betterThan(from *node, members []*node) *node {
 	r, nodes, sources := c.replacing(from, members), c.cell.nodes, c.nodesOf(c.sources())
-	mayStray := from.Drained || from.cell != c.cell || from.filling() || r.least < from.colocation(r.others)
+	mayStray := from.Drained || from.cell != c.cell || r.spills() || r.least < from.colocation(r.others)
 	if len(c.cells) > 1 && mayStray && !r.fitsInCell() {
 		nodes = r.anywhere(sources)
 	}
