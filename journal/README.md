@@ -209,6 +209,7 @@ Each is named after the script that first showed it. [test/known](../test/known)
 - [bench-reference](bench-reference.md): every named measurement, the generator's insides, and the steps for many machines
 - [comparison](comparison.md): setting up etcd and Redis fairly
 - [independent-record-of-ac0b7be9](independent-record-of-ac0b7be9.md): nine recorded runs under faults, and the crash that one found
+- [independent-record-of-3e26f789](independent-record-of-3e26f789.md): the record of stars, stepping aside and the roll; old formats and old programs
 - [independent-record-of-9a9ed2db](independent-record-of-9a9ed2db.md): eleven recorded runs under faults, of which three failed
 - [limit](limit.md): a prototype carries the peak at 1.7 µs an operation, and what each of its choices gains
 - [new-core](new-core.md): all the steps toward that limit together, where four times the work was the aim, and what is in the way

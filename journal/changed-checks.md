@@ -547,7 +547,7 @@ A longer wait in `awaitEven`, and more cores for `TestALeavingNodeSendsItsClient
 | `star_head_fills_its_link.py` | Floods every chain. Its old case is its `--control`, and the old control is gone | As strict: that case holds, and fails on `eba6c2f8`. CI has only unit tests and `TestSeedsWithFullLinks` |
 | Two tests of a crowd's pace | Went with [the pace](cold-players.md#pacing-the-crowd-which-was-removed), which was never released | **Narrower:** no test shows that active players are protected from a crowd, and they are not |
 | The story of stepping aside | Has 15 scenes, not 13. Four mutants of A1 patch rewritten lines, and "less work is no cure" is caught by seed 217, not 73 | All 351 mutants were caught in the tester's run |
-| `TestAPeerNamesManyOfItsHolesInOneAnswer`, `TestALargeTableCostsOnlyItsOwnKeys` | Stop the clock that ends an answer ([why](bugs/count_of_questions_goes_by_the_clock.md)) | CIREAD |
+| `TestAPeerNamesManyOfItsHolesInOneAnswer`, `TestALargeTableCostsOnlyItsOwnKeys` | Stop the clock that ends an answer ([why](bugs/count_of_questions_goes_by_the_clock.md)) | As strict in their counts: both fail if an answer has one key, and the first if it has one hole or fifty. **They no longer fail if answers are only slow.** A new test covers the cut by time |
 | test/record, after a chain's restore | Follows status's remedy for a lost retired chain, and names all lost chains in one command | As strict, by reading: it wants the same clean status |
 | test/record, when all nodes start on old disks | Runs `picket node lost` for the disks that it replaced | By reading: the same checks of data, and the same 40 s. **It no longer wants such a chain to resume by itself,** which the changelog lists as a break |
 | test/record's checker | Passes over the transfers of `receipts.py`, which checks them itself | As strict, by reading |

@@ -240,3 +240,8 @@ With that run's times the model gives 32:16 on 32 cores: tests end at 18:03, and
 We kept two, and no sharing for a long test of `test/`, which is how the run had gone. That costs 1:06 (modelled). A test's bursts are far above its mean, and one failed job costs more than a minute.
 The next whole run took 35:54 on 32 cores (measured), of which `overload` took three minutes while the host had four of its cores.
 **Twenty-five minutes are not reached.** The stages alone forbid it: the drills cannot share the disk with the tests, and take 14 minutes after them.
+
+### The last runs
+
+A whole run of `3e26f789` on 28 cores, while the host took up to two fifths of them, failed two jobs. One was [a test that measured the machine](bugs/count_of_questions_goes_by_the_clock.md).
+The other met [a disk that stalled for most of a minute](noise.md), and then [a fault of the planner](bugs/slow_commit_is_held_against_learners.md). Such a stall can still fail a test that waits for 60 s.

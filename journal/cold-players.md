@@ -212,3 +212,6 @@ The order was after, before, before, after, after, before. Every ledger was corr
 Both miss the goal of 5% by far, and each run after was worse than each before, at about the same rate of logins.
 The builds differ in more than the fetch in the loop, and none was run with only that switched off, so **the cause is not shown.**
 The fetch is the suspect, since the loop does not give way as the readers do (reasoned). A crowd with cores to spare, and the control, were not run.
+
+A try at finding the cause gave nothing. `eba6c2f8`, `3e26f789`, and that with no turns for a crowd or with no fetch in the loop each ran the full trial six times, eight at once on a quiet machine of 32 cores.
+I allowed each 100 s, and 22 of the 24 had not finished by then. `3e26f789` once had 75% of its reads and 87% of its writes late, and the build with no turns had 85% of its writes late. The code is unchanged.
