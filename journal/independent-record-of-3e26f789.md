@@ -153,3 +153,17 @@ its stock clients' scripts, and the commands of its guide and recipes. Some are 
 
 Its shop also compiles against today's Go client. All of its 168 commands, 105 metrics, 63 fields of `status --json` and 36 of `INFO` are still there, as a healthy cluster shows them.
 Of its 319 subcommands and flags, only `import --quiet-for` and `--unused-replica` have gone, which step 7 lists.
+
+## After the last two mends
+
+Two mends of the planner came later: a slow commit restarts the learners' wait, and a search is skipped. So the record was repeated on `011f49bb`, which has both.
+Two runs shared four cores, with seeds chosen beforehand. No other was started. **Both held,** and neither showed a due key late.
+
+| Seed | Nodes, settings | What struck | Aside | Requests | Verdict |
+|---|---|---|--:|--:|---|
+| 1401 | 7; 100 s of faults | Six lost nodes and their repairs, eight changes of the number of chains, `aside` by pauses, two outages with no majority | 1 | 241,688 | Held |
+| 1207 | 5; receipts, 120 s of faults, as before | `behead`, `crashes`, strikes on moves, eight changes of the number of chains, all nodes killed once | 0 | 288,781 | Held |
+
+- **No old disk returned, so old disks are still not checked.** Seed 1207 was chosen for them, but what a seed draws also depends on timing. This time every node came back on its own disk.
+- Writes resumed 1.2 and 1.1 s after the majority's return.
+- At the very end of each record, after the faults and moves, it shows no reads or writes on any chain for up to 4 s (1401) and 7 s (1207). That fails no run, and the cause was not traced.
